@@ -4,7 +4,7 @@ from rokstad.gateway.edge_messages import EdgeReport
 from rokstad.gateway.edge_selection import EdgeSelector
 from rokstad.replication.timers import Clock
 
-REPORT = EdgeReport(0, 0, can_collect=True, has_backlog=False, is_uploading=False)
+REPORT = EdgeReport(0, 0, can_collect=True, has_backlog=False, requests_link=False)
 
 
 def list_owner_seconds(second_count, is_late):

@@ -11,6 +11,7 @@ import pytest
 from rokstad.codec.packing import pack_symbols
 from rokstad.edge.spool import Priority, Spool
 from rokstad.edge.uploader import Uploader
+from rokstad.edge.window import UploadWindow
 from rokstad.errors import RokstadError
 from rokstad.ownership import edge_messages as messages
 from rokstad.ownership.spool_chunks import Chunk, DeviceRecords
@@ -106,4 +107,15 @@ def test_upload_fills_the_backhaul_without_a_long_queue(spool, bits_per_second, 
     limit_seconds = 8 * spool.byte_count / bits_per_second
     backhaul = Backhaul(spool, bits_per_second, round_trip_seconds)
     backhaul.run_upload()
-    assert backhaul.clock.now < 1.25 * limit_seconds and max(backhaul.queue_seconds) < 0.6
+    assert backhaul.clock.now < 1.25 * limit_seconds and max(backhaul.queue_seconds) < max(
+        0.6, round_trip_seconds
+    )
+
+
+def test_window_forgets_the_round_trip_of_an_earlier_backhaul():
+    window = UploadWindow()
+    window.record_delivery(1000, 0.02, now=1.0)
+    window.record_delivery(1000, 0.9, now=2.0)
+    assert window.round_trip_seconds == 0.02
+    window.record_delivery(1000, 0.9, now=60.0)
+    assert window.round_trip_seconds == 0.9

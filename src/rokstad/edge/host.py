@@ -34,6 +34,8 @@ _SYNC_INTERVAL_SECONDS = 1.0
 _SESSION_TIMEOUT_SECONDS = 5.0
 # An upload counts as running for this long after a piece was saved.
 _UPLOAD_TIMEOUT_SECONDS = 20.0
+# A beacon starts a second after its tick, of which the gateway and the owner take the rest.
+_MAX_OWNER_ROUND_TRIP_SECONDS = 0.85
 _NODES_KEY = "nodes"
 
 
@@ -205,23 +207,31 @@ class EdgeHost:
     def _can_collect(self, edge_link: EdgeLink) -> bool:
         return edge_link.has_current_key and self.used_share < 1
 
-    def _is_uploading(self, link: str) -> bool:
+    def _has_upload_progress(self, link: str) -> bool:
         progress_time = self._uploader.progress_times.get(link, -math.inf)
-        is_running = self._clock.now - progress_time < _UPLOAD_TIMEOUT_SECONDS
-        return is_running and self.links[link].state.find_backlog_start() is not None
+        return self._clock.now - progress_time < _UPLOAD_TIMEOUT_SECONDS
+
+    def _is_uploading(self, link: str) -> bool:
+        has_progress = self._has_upload_progress(link)
+        return has_progress and self.links[link].state.find_backlog_start() is not None
 
     def _create_report(self, link: str, session: int) -> gateway_messages.EdgeReport:
-        """A collected link stays until every upload has ended, so no beacon waits behind one."""
+        """A collected link stays while an upload or the backhaul would make its beacons late."""
         edge_link = self.links[link]
-        is_collecting = edge_link.collection is not None
-        is_uploading = any(map(self._is_uploading, self.links if is_collecting else [link]))
-        is_needed = is_collecting or is_uploading or not edge_link.contact.is_cluster_collecting
+        if is_collecting := edge_link.collection is not None:
+            is_slow = self._uploader.window.round_trip_seconds > _MAX_OWNER_ROUND_TRIP_SECONDS
+            requests_link = (is_slow and self._has_upload_progress(link)) or any(
+                map(self._is_uploading, self.links)
+            )
+        else:
+            requests_link = self._is_uploading(link)
+        is_needed = is_collecting or requests_link or not edge_link.contact.is_cluster_collecting
         return gateway_messages.EdgeReport(
             session,
             edge_link.token,
             can_collect=is_needed and self._can_collect(edge_link),
             has_backlog=edge_link.state.find_backlog_start() is not None,
-            is_uploading=is_uploading,
+            requests_link=requests_link,
         )
 
     def _receive_ticks(self, link: str, batch: TickBatch) -> TickReply | None:

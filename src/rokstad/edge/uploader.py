@@ -146,8 +146,7 @@ class Uploader:
 
     def _send_piece(self, node: str, transfer: _Transfer) -> None:
         devices, payload_bytes = [], 0
-        # Compression about halves the payloads.
-        while transfer.unsent and payload_bytes < 2 * self.window.piece_bytes:
+        while transfer.unsent and payload_bytes < self.window.piece_bytes:
             devices.append(device := transfer.unsent.pop())
             payload_bytes += sum(
                 len(each.payload) for each in device.records if type(each) is Block

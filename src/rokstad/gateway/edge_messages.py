@@ -23,7 +23,7 @@ class EdgeQuery(msgspec.Struct, frozen=True, array_like=True, tag=100):
 
 
 class EdgeReport(msgspec.Struct, frozen=True, array_like=True, tag=101):
-    """`has_backlog` is about the link's spool. `is_uploading` asks to keep or to get the link.
+    """`has_backlog` is about the link's spool. An upload or a slow backhaul `requests_link`.
 
     `token` changes whenever the edge restarts, or ends a collector of the link.
     """
@@ -32,7 +32,7 @@ class EdgeReport(msgspec.Struct, frozen=True, array_like=True, tag=101):
     token: int
     can_collect: bool
     has_backlog: bool
-    is_uploading: bool
+    requests_link: bool
 
 
 class EdgeTicks(msgspec.Struct, frozen=True, array_like=True, tag=102):

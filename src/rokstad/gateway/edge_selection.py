@@ -40,7 +40,7 @@ class EdgeSelector:
     def __init__(self, clock: Clock) -> None:
         self.is_selected = False
         self._clock = clock
-        self._report = EdgeReport(0, 0, can_collect=False, has_backlog=False, is_uploading=False)
+        self._report = EdgeReport(0, 0, can_collect=False, has_backlog=False, requests_link=False)
         self._edge_time = self._owner_time = -math.inf
         self._takeover_ticks, self._handback_ticks = _TAKEOVER_TICKS, _HANDBACK_TICKS[0]
         self._unanswered_count = self._reachable_count = 0
@@ -105,7 +105,7 @@ class EdgeSelector:
         is_needed = (
             self._unanswered_count > self._takeover_ticks
             or len(self._late_seconds) >= _MAX_LATE_BEACONS
-            or self._report.is_uploading
+            or self._report.requests_link
         )
         return is_needed and self.is_edge_reachable and self._report.can_collect
 
@@ -116,4 +116,4 @@ class EdgeSelector:
         if not report.can_collect or (has_owner and not self.is_edge_reachable):
             return True
         required_count = self._handback_ticks + report.has_backlog * _UPLOAD_TIMEOUT_TICKS
-        return self._reachable_count >= required_count and not report.is_uploading
+        return self._reachable_count >= required_count and not report.requests_link
