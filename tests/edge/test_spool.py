@@ -119,3 +119,22 @@ def test_window_forgets_the_round_trip_of_an_earlier_backhaul():
     assert window.round_trip_seconds == 0.02
     window.record_delivery(1000, 0.9, now=60.0)
     assert window.round_trip_seconds == 0.9
+
+
+def test_unplaced_devices_are_kept_and_sent_again_only_when_offered(spool):
+    def answer_upload(unplaced_indices):
+        uploader.send_pieces({"link": "node"})
+        ((_, upload),) = messages.decompress_value(frames.pop(), messages.EDGE_DECODER)
+        uploader.receive_result(messages.UploadResult(upload.upload_id, True, 0, unplaced_indices))
+        return upload.chunk.devices
+
+    frames, index = [], spool.indices["link"]
+    uploader = Uploader(spool, Clock(), random.Random(0), lambda _, frame: frames.append(frame))
+    spool.add_chunk("link", Priority.BACKLOG, 0, create_chunk(0, sensor_count=3))
+    expected = answer_upload([1])[1:2]
+    for unplaced_indices in [0], []:
+        uploader.send_pieces({"link": "node"})
+        assert (frames, index.byte_count, index.unplaced_count) == ([], 0, 10)
+        uploader.offer_unplaced_chunks("link")
+        assert answer_upload(unplaced_indices) == expected
+    assert spool.byte_count == 0

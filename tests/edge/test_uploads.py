@@ -45,26 +45,29 @@ def test_upload_fills_only_the_gaps_of_the_series():
     summary = create_summary(create_block(120, 130))
     chunk = create_chunk(create_block(90, 140), SeriesStart(0, 0), NewestReading(0, 125, 1))
     expected = [create_block(100, 120), create_block(130, 140)]
-    assert select_new_records(chunk, [SENSOR], summary) == expected
+    assert select_new_records(chunk, [SENSOR], summary) == (expected, [])
 
 
 def test_installation_that_has_ended_or_begun_meanwhile_cuts_the_upload():
     sensor = replace(SENSOR, valid_from=110, valid_until=130)
     chunk = create_chunk(create_block(100, 140), NewestReading(0, 150, 1))
     expected = [create_block(100, 110), create_block(110, 130)]
-    assert select_new_records(chunk, [sensor], create_summary()) == expected
+    unsealed = replace(sensor, is_end_unsealed=True)
+    assert select_new_records(chunk, [unsealed], create_summary()) == (expected, [0])
+    expected.append(create_block(130, 140))
+    assert select_new_records(chunk, [sensor], create_summary()) == (expected, [])
 
 
 @pytest.mark.parametrize("change", [{"sensor_id": "other"}, {"error_bound": 0.5}])
 def test_readings_of_another_installation_at_the_address_are_not_stored(change):
     chunk = create_chunk(create_block(100, 140), sensor=replace(SENSOR, **change))
-    assert select_new_records(chunk, [SENSOR], create_summary()) == []
-    assert select_new_records(chunk, [], LinkSummary()) == []
+    assert select_new_records(chunk, [SENSOR], create_summary()) == ([], [0])
+    assert select_new_records(chunk, [], LinkSummary()) == ([], [0])
 
 
 def test_replaced_device_counts_until_its_successor_and_an_unknown_one_not_at_all():
     summary = create_summary(SupersededSeries({}).record_takeover(5, 120, (1, 1)))
-    for series_id, expected in (5, [create_block(100, 120)]), (6, []):
+    for series_id, expected in (5, ([create_block(100, 120)], [])), (6, ([], [0])):
         chunk = create_chunk(create_block(100, 140), series_id=series_id)
         assert select_new_records(chunk, [SENSOR], summary) == expected
 
@@ -72,7 +75,7 @@ def test_replaced_device_counts_until_its_successor_and_an_unknown_one_not_at_al
 def test_first_device_of_an_address_is_bound_with_its_readings():
     records = [SeriesStart(0, 100), create_block(100, 110)]
     actual = select_new_records(create_chunk(*records), [SENSOR], LinkSummary())
-    assert actual == [create_binding(0, SERIES_ID), *records]
+    assert actual == ([create_binding(0, SERIES_ID), *records], [])
 
 
 @pytest.mark.parametrize(

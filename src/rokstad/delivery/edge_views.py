@@ -53,5 +53,10 @@ def _list_problems(view: EdgeView, statuses: list[SpoolStatus]) -> Iterator[str]
         yield "does not report; it may be collecting, or be down"
     if not all(each.has_current_key for each in statuses):
         yield "has an old key; run `rokstad provision --edge` again"
+    if count := sum(each.unplaced_count for each in statuses):
+        yield (
+            f"keeps {count:,} readings of devices that the register lacks; after a restore, "
+            "repeat the changes of the register"
+        )
     if (view.used_share or 0) >= FILLING_SHARE:
         yield f"has filled {view.used_share:.0%} of its spool"

@@ -24,7 +24,7 @@ from rokstad.ownership.edge_intake import compute_key_id
 from rokstad.ownership.gateway_selection import GatewaySelector
 from rokstad.ownership.side_information import remove_editable_fields
 from rokstad.prediction.neighbourhood import Neighbourhood, plan_neighbourhoods
-from rokstad.protocol.records import Block, Record
+from rokstad.protocol.records import Block, RateRecord, Record
 from rokstad.replication.messages import TickBatch, TickReply
 from rokstad.replication.timers import Clock, RetryTimer
 
@@ -123,6 +123,7 @@ class EdgeHost:
             backlog_start=edge_link.state.find_backlog_start(),
             used_share=self.used_share,
             catch_up_seconds=math.ceil(byte_count / rate) if rate else None,
+            unplaced_count=index.unplaced_count,
         )
 
     def receive_gateway_frame(self, peer: str, frame: bytes) -> None:
@@ -225,12 +226,13 @@ class EdgeHost:
             )
         else:
             requests_link = self._is_uploading(link)
+        has_backlog = edge_link.state.find_backlog_start() is not None
         is_needed = is_collecting or requests_link or not edge_link.contact.is_cluster_collecting
         return gateway_messages.EdgeReport(
             session,
             edge_link.token,
             can_collect=is_needed and self._can_collect(edge_link),
-            has_backlog=edge_link.state.find_backlog_start() is not None,
+            has_backlog=has_backlog and edge_link.contact.refusal is None,
             requests_link=requests_link,
         )
 
@@ -312,6 +314,12 @@ class EdgeHost:
                 for each in self.links.values():
                     each.end_collection()
             state.apply_snapshot(snapshot)
+        rates = state.saved.summary.rates
+        if snapshot or any(
+            type(each) is RateRecord and each.series_id != rates.get(each.address, each).series_id
+            for each in update.records
+        ):
+            self._uploader.offer_unplaced_chunks(link)
         state.add_committed_records(update.records)
         edge_link.readings.update_latest(update.records, is_saved=True)
         if edge_link.collection is None and update.records:

@@ -194,7 +194,7 @@ class LinkState:
         self.second = max((info.second for info in infos), default=MIN_SECOND)
         oldest_second = self.second - get_history_seconds(self.saved.max_age)
         for info in sorted(infos, key=lambda info: info.second):
-            if info.second > oldest_second and info.priority is not Priority.CRITICAL:
+            if info.second > oldest_second and info.priority in (Priority.LIVE, Priority.BACKLOG):
                 devices = [
                     device
                     for device in self._spool.read_chunk(info).devices

@@ -47,6 +47,8 @@ class Priority(enum.IntEnum):
     LIVE = 1
     # Older live chunks, merged so that they compress well.
     BACKLOG = 2
+    # What an owner had no place for. It is offered again after a change of the register.
+    UNPLACED = 3
 
 
 class ChunkInfo(NamedTuple):
@@ -62,15 +64,18 @@ class ChunkInfo(NamedTuple):
 
 
 class LinkIndex:
-    """The chunks of one link, by priority and id, oldest first."""
+    """The chunks of one link, by priority and id, oldest first.
+
+    `byte_count` and `reading_count` exclude the unplaced ones.
+    """
 
     def __init__(self) -> None:
         self.chunks: list[dict[int, ChunkInfo]] = [{} for _ in Priority]
-        self.byte_count = self.reading_count = 0
+        self.byte_count = self.reading_count = self.unplaced_count = 0
 
     def list_oldest_chunks(self) -> list[ChunkInfo]:
-        """Return the oldest chunk of each priority."""
-        return [next(iter(chunks.values())) for chunks in self.chunks if chunks]
+        """Return the oldest chunk of each priority but `UNPLACED`."""
+        return [next(iter(each.values())) for each in self.chunks[: Priority.UNPLACED] if each]
 
 
 class Spool:
@@ -147,8 +152,11 @@ class Spool:
 
     def _count_chunk(self, info: ChunkInfo, sign: int) -> None:
         index = self.indices[info.link]
-        index.byte_count += sign * info.byte_count
-        index.reading_count += sign * info.reading_count
+        if info.priority is Priority.UNPLACED:
+            index.unplaced_count += sign * info.reading_count
+        else:
+            index.byte_count += sign * info.byte_count
+            index.reading_count += sign * info.reading_count
         self.byte_count += sign * info.byte_count
 
 

@@ -4,8 +4,8 @@ import itertools
 import math
 import random
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from rokstad.edge.spool import ChunkInfo, Priority, Spool
@@ -33,10 +33,12 @@ class _Transfer:
     unsent: list[DeviceRecords]
     risk_balance: float | None
     pending_count: int = 0
+    unplaced: list[DeviceRecords] = field(default_factory=list)
 
 
 class _Piece(NamedTuple):
     transfer: _Transfer
+    devices: list[DeviceRecords]
     byte_count: int
     sent_time: float
 
@@ -66,6 +68,13 @@ class Uploader:
         # The transfer of each priority that has unsent pieces.
         self._open: dict[Priority, _Transfer] = {}
         self._retry_times: dict[str, float] = {}
+        # By link: the highest id of the unplaced chunks that are to be offered again.
+        self._offered_ids: dict[str, int] = {}
+
+    def offer_unplaced_chunks(self, link: str) -> None:
+        """Upload the link's unplaced chunks once more."""
+        chunk_ids = self._spool.indices[link].chunks[Priority.UNPLACED]
+        self._offered_ids[link] = max(chunk_ids, default=0)
 
     def send_pieces(self, owners: Mapping[str, str]) -> None:
         """Fill the window. `owners` has the links whose owner is reachable."""
@@ -87,7 +96,12 @@ class Uploader:
         self.window.record_delivery(piece.byte_count, round_trip_seconds, now)
         self._remove_piece(result.upload_id)
         self.progress_times[transfer.link] = now
+        unplaced_indices = set(result.unplaced_indices)
+        transfer.unplaced += (each for i, each in enumerate(piece.devices) if i in unplaced_indices)
         if not (transfer.unsent or transfer.pending_count):
+            if transfer.unplaced:
+                second, chunk = transfer.infos[0].second, Chunk(transfer.unplaced)
+                self._spool.add_chunk(transfer.link, Priority.UNPLACED, second, chunk)
             self._spool.delete_chunks(transfer.infos)
             self._release_chunks(transfer)
 
@@ -111,7 +125,7 @@ class Uploader:
         links = [
             link
             for link in owners
-            if self._spool.indices[link].byte_count
+            if any(self._spool.indices[link].chunks)
             and self._piece_counts[link] < _MAX_LINK_PIECES
             and self._retry_times.get(link, -math.inf) <= self._clock.now
         ]
@@ -130,7 +144,10 @@ class Uploader:
     def _iterate_chunks(self, link: str, priority: Priority) -> Iterator[ChunkInfo]:
         """Yield the unclaimed chunks in the order of their upload."""
         chunks = self._spool.indices[link].chunks[priority].values()
-        ordered = reversed(chunks) if priority is Priority.LIVE else chunks
+        ordered: Iterable[ChunkInfo] = reversed(chunks) if priority is Priority.LIVE else chunks
+        if priority is Priority.UNPLACED:
+            last_id = self._offered_ids.get(link, 0)
+            ordered = itertools.takewhile(lambda info: info.chunk_id <= last_id, chunks)
         return (info for info in ordered if info.chunk_id not in self.claimed_ids)
 
     def _start_transfer(self, link: str, priority: Priority) -> _Transfer:
@@ -154,7 +171,7 @@ class Uploader:
         upload = Upload(next(self._upload_ids), Chunk(devices, transfer.risk_balance))
         frame = compress_value([(transfer.link, upload)])
         transfer.risk_balance, transfer.pending_count = None, transfer.pending_count + 1
-        self._pieces[upload.upload_id] = _Piece(transfer, len(frame), self._clock.now)
+        self._pieces[upload.upload_id] = _Piece(transfer, devices, len(frame), self._clock.now)
         self._piece_counts[transfer.link] += 1
         self.window.used_bytes += len(frame)
         self._send_frame(node, frame)

@@ -33,6 +33,7 @@ class LinkView(msgspec.Struct):
     owner: str | None
     spool_bytes: int
     spool_readings: int
+    unplaced_readings: int
     problem: str | None
 
 
@@ -62,7 +63,13 @@ def create_link_view(host: EdgeHost, link: str) -> LinkView:
         problem = "the spool is full"
     owner = edge_link.contact.owner
     return LinkView(
-        link, status.is_collecting, owner, status.byte_count, status.reading_count, problem
+        link,
+        status.is_collecting,
+        owner,
+        status.byte_count,
+        status.reading_count,
+        status.unplaced_count,
+        problem,
     )
 
 

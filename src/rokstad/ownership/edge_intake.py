@@ -177,12 +177,12 @@ class EdgeIntake:
         self._outbox[subscription.peer].append((owned.link, update))
 
     def _receive_upload(self, peer: str, link: str, upload: messages.Upload) -> None:
-        start_time = self._node.get_time()
+        start_time, unplaced = self._node.get_time(), list[int]()
 
         def send_result(is_saved: bool) -> None:
             self._pending_counts[link] -= 1
             elapsed_seconds = self._node.get_time() - start_time
-            result = messages.UploadResult(upload.upload_id, is_saved, elapsed_seconds)
+            result = messages.UploadResult(upload.upload_id, is_saved, elapsed_seconds, unplaced)
             self._outbox[peer].append((link, result))
 
         self._pending_counts[link] += 1
@@ -196,7 +196,7 @@ class EdgeIntake:
         except ValueError:
             self.counters["invalid_uploads"] += 1
             return send_result(False)
-        records = select_new_records(chunk, owned.sensors, owned.summary)
+        records, unplaced[:] = select_new_records(chunk, owned.sensors, owned.summary)
         subscription = self.get_subscription(link)
         if subscription and (start := subscription.report.status.backlog_start) is not None:
             records += filter(None, [create_replay_start(owned.summary, start)])

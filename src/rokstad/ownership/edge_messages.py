@@ -45,6 +45,8 @@ class SpoolStatus(msgspec.Struct, frozen=True, array_like=True):
     backlog_start: _Second | None = None
     used_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     catch_up_seconds: _Count | None = None
+    # The readings that no owner could place. The other figures of the link exclude them.
+    unplaced_count: _Count = 0
 
     @property
     def is_drained(self) -> bool:
@@ -106,11 +108,15 @@ class Update(_Message, frozen=True):
 
 
 class UploadResult(_Message, frozen=True):
-    """`is_saved` means that a majority has the upload, after `processing_seconds` at the owner."""
+    """`is_saved` means that a majority has the upload, after `processing_seconds` at the owner.
+
+    That excludes the devices with `unplaced_indices`, which the register does not know.
+    """
 
     upload_id: int
     is_saved: bool
     processing_seconds: float = 0.0
+    unplaced_indices: list[int] = []
 
 
 EdgeMessage = LinkReport | Upload

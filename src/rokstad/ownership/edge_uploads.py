@@ -1,11 +1,12 @@
 """Which records of an edge collector's upload an owner replicates.
 
 An edge works with the register and the devices that it knew before the outage, and may be stolen.
-So an upload only fills seconds that the present register expects of the device that sent them.
+So an upload only fills the missing seconds of a device that the present register knows.
 """
 
 import random
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
@@ -57,23 +58,35 @@ def validate_chunk(chunk: Chunk) -> None:
 
 def select_new_records(
     chunk: Chunk, sensors: Sequence[SensorInfo], summary: LinkSummary
-) -> list[Record]:
-    """Return the records of a valid `chunk` that add to `summary`, and replace nothing in it."""
+) -> tuple[list[Record], list[int]]:
+    """Return the records of a valid `chunk` that add to `summary`, and replace nothing in it.
+
+    Also return the indices of the devices that the register has no place for yet, as after a
+    restore. The edge keeps those.
+    """
     superseded, horizon = SupersededSeries(summary.states), get_horizon(summary)
     records: list[Record] = []
-    for device in chunk.devices:
-        address = device.address
-        if address >= len(sensors) or compute_identity(sensors[address]) != device.identity:
+    unplaced = []
+    for index, device in enumerate(chunk.devices):
+        address, rate = device.address, summary.rates.get(device.address)
+        is_bound = rate is None or rate.series_id in (0, device.series_id)
+        end = MAX_SECOND if is_bound else superseded.get_end(device.series_id)
+        sensor = sensors[address] if address < len(sensors) else None
+        if end is None or sensor is None or compute_identity(sensor) != device.identity:
+            unplaced.append(index)
             continue
-        sensor, rate = sensors[address], summary.rates.get(address)
-        end = MAX_SECOND if sensor.valid_until is None else sensor.valid_until
+        # After a sealed end, a reading is stored but excluded. Before, it would move the end.
+        if sensor.is_end_unsealed and sensor.valid_until is not None:
+            end = min(end, sensor.valid_until)
+            if any(
+                type(each) is Block and each.end > sensor.valid_until for each in device.records
+            ):
+                unplaced.append(index)
         if rate is None:
             records.append(create_binding(address, device.series_id))
-        elif rate.series_id not in (0, device.series_id):
-            end = min(end, superseded.get_end(device.series_id) or MIN_SECOND)
         start = max(summary.series_starts.get(address, MIN_SECOND), horizon)
         records += _clip_records(device, sensor, summary, (start, end))
-    return records
+    return records, unplaced
 
 
 def create_risk_record(
@@ -97,6 +110,7 @@ def _clip_records(
     address, (start, end) = device.address, bounds
     covered = summary.covered.get(address, ())
     valid_from = MIN_SECOND if sensor.valid_from is None else sensor.valid_from
+    valid_until = MAX_SECOND if sensor.valid_until is None else sensor.valid_until
     for record in device.records:
         if isinstance(record, SeriesStart):
             if address not in summary.series_starts and start < end:
@@ -104,14 +118,13 @@ def _clip_records(
         elif isinstance(record, NewestReading):
             newest = summary.newest.get(address)
             first = max(start, valid_from, covered[-1][1] if covered else start)
-            if max(first, newest.end if newest else first) <= record.second < end:
+            if max(first, newest.end if newest else first) <= record.second < min(end, valid_until):
                 yield record
         else:
             for low, high in find_gaps(covered, max(record.start, start), min(record.end, end)):
-                # As from a collector, no block spans the start of its installation.
-                cut = valid_from if low < valid_from < high else high
-                parts = (part for part in ((low, cut), (cut, high)) if part[0] < part[1])
-                yield from (_slice_block(record, *part) for part in parts)
+                # As from a collector, no block spans a boundary of its installation.
+                cuts = sorted({cut for cut in (valid_from, valid_until) if low < cut < high})
+                yield from (_slice_block(record, *part) for part in pairwise([low, *cuts, high]))
 
 
 def _slice_block(block: Block, start: int, end: int) -> Block:
