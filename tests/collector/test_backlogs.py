@@ -2,9 +2,11 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rokstad.codec.quantizer import quantize_values
 from rokstad.formats.scenario import RadioOutage, RadioSettings, WeakPath
+from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import NewestReading
 from tests.support.link import LINK, LinkRun, create_values
 
@@ -55,3 +57,13 @@ def test_chance_losses_of_a_young_link_mark_no_path_as_weak():
     for second in (120, 240, 400):
         statuses = run.run_until(second).collector.get_sensor_statuses()
         assert not any(each.has_weak_path for each in statuses)
+
+
+@pytest.mark.parametrize("max_age", [10, 60])
+def test_a_backlog_requests_nothing_after_the_end_of_an_installation(max_age):
+    run = LinkRun(create_values(6, 900), max_age=max_age, events=[RadioOutage(LINK, 200, 500)])
+    first, *others = run.run_until(50).config.sensors
+    run.config = replace(run.config, sensors=(replace(first, valid_until=run.start + 100), *others))
+    run.start_collector(Epoch(2, 1))
+    assert (run.run_until(900).ages[:800, 1:] >= 0).all()
+    assert run.summary.covered[0] == [(run.start, run.start + 100)]

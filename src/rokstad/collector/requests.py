@@ -162,7 +162,7 @@ class RequestFinder:
             return None
         else:
             start = self.grid.get_boundary(row.address, origin)
-        if row.sampled_until is not None and start >= row.sampled_until:
+        if start >= (UNBOUNDED if row.sampled_until is None else row.sampled_until):
             return None
         end = self._choose_end(row, start)
         if (urgent_start := self.urgent_starts.get(row.address, UNBOUNDED)) <= start:
