@@ -22,7 +22,7 @@ alarms. The clusters had 1 to 5 nodes, 2 to 6 sensors and `max_age` 10. Each sce
 | No refused or slow event delays another alarm | Status 400 and timeouts for two sensors, through two failovers | Held: other critical events arrived within 2 s of their sample. `notification_refused` cleared at once, which is fixed. |
 | A zone can fail | Pause, kill and `remove-zone` | Held. `site_unavailable` came after 21 to 24 s. |
 | An edge deletes only what a majority has | A killed edge, an erased flash | Held |
-| | A restore has undone the installation | Failed: the owner confirmed readings that it had skipped |
+| | A restore has undone the installation | Failed, fixed. If the changes are repeated in another order, the readings are kept, but not stored. |
 
 `cluster recover` without options, which the runbook uses to look, began an incarnation if the silent nodes had returned. It
 now refuses.
