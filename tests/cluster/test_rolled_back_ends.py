@@ -4,7 +4,10 @@ from contextlib import closing
 
 import pytest
 
+from rokstad.configuration.register import Author
 from rokstad.configuration.sensor_changes import abandon_backlogs, retire_sensors
+from rokstad.configuration.sensor_commands import EndInstallations
+from rokstad.protocol.ranges import find_gaps
 from rokstad.series.register import needs_seal
 from tests.support.simulated_cluster.cluster import LINK, ClusterOptions, SimulatedCluster
 from tests.support.simulated_cluster.register_run import seal_installations
@@ -72,19 +75,43 @@ def hide_abandonment(cluster, *, has_gateway_restarted):
     return sealed
 
 
-UNSHOWN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N77: nothing that is reachable shows the seal"
-)
+@pytest.mark.parametrize("evidence", ["gateway", "other_sensors"])
+def test_backlog_that_a_rollback_hides_the_abandonment_of_is_not_collected(cluster, evidence):
+    sealed = hide_abandonment(cluster, has_gateway_restarted=evidence != "gateway")
+    lost_start = sealed.sealed_gaps.ranges[-1][0]
+    for _ in range(2):
+        owned = cluster.get_owned_link()
+        assert not owned.sensors[0].is_abandoned
+        assert find_gaps(owned.summary.covered[0], lost_start, lost_start + 1)
+        assert owned.blocked_since is not None
+        assert evidence != "gateway" or not serves_rows(cluster)
+        cluster.kill_nodes("BC")
+        restart_gateway(cluster)
+        cluster.start_nodes("BC")
+        cluster.run_for(60)
 
 
-@pytest.mark.parametrize("has_gateway_restarted", [False, pytest.param(True, marks=UNSHOWN)])
-def test_no_row_is_served_while_a_rollback_hides_a_seal(cluster, has_gateway_restarted):
-    hide_abandonment(cluster, has_gateway_restarted=has_gateway_restarted)
-    assert not serves_rows(cluster)
-    cluster.kill_nodes("BC")
-    restart_gateway(cluster)
+def test_gateway_shows_a_rollback_past_the_advance_of_a_scheduled_end(cluster):
+    def retire_sensor(second):
+        node = cluster.nodes["A"]
+        command = EndInstallations("retired", (f"{LINK}/0",), second, Author("admin", 1))
+        cluster.coordinator.submit_edit("A", command.apply_to)
+        cluster.wait_until(lambda: node.configuration.links[LINK][0].valid_until == second)
+        cluster.run_for(5)
+        seal_installations(cluster, node, LINK)
+        cluster.run_for(25)
+        assert not needs_seal(node.configuration.links[LINK][0])
+
+    cluster.run_for(60)
+    retire_sensor(scheduled_end := cluster.site.fields[LINK].second + 10_000)
+    cluster.kill_nodes("B")
+    snapshot = cluster.nodes["C"].take_snapshot()
+    retire_sensor(cluster.site.fields[LINK].second)
+    cluster.kill_nodes("A")
+    cluster.nodes["C"].replace_disk(snapshot)
     cluster.start_nodes("BC")
     cluster.run_for(60)
+    assert cluster.get_owned_link().sensors[0].valid_until == scheduled_end
     assert not serves_rows(cluster)
 
 

@@ -18,6 +18,7 @@ from rokstad.collector import events, risk
 from rokstad.collector.backlog_guard import BacklogGuard
 from rokstad.collector.coverage import UNBOUNDED, load_series
 from rokstad.collector.decoder import Decoder
+from rokstad.collector.end_witnesses import WITNESS_COUNT, WITNESSED_ENDS_KEY, EndWitnesses
 from rokstad.collector.events import Refusal
 from rokstad.collector.identity import (
     SupersededSeries,
@@ -71,8 +72,6 @@ from rokstad.protocol.uplink import SERIES_ID_BYTES
 MEMORY_KEY = "collector/link/2"
 # The key of its version 1, which ends with the same field.
 _OLD_MEMORY_KEY = "collector/link/1"
-# This many sensors get a new rate version, which shows a rollback past a takeover.
-_WITNESS_COUNT = 3
 
 
 class _LinkMemory(NamedTuple):
@@ -154,6 +153,7 @@ class LinkCollector:
             unverified_revision=unverified.revision if unverified else None,
         )  # fmt: skip
         self._restore_takeovers(table, summary)
+        self._end_witnesses = EndWitnesses(config.sensors, summary, length, second)
         self._guard: BacklogGuard | None = None
         if not has_complete_history:
             saved = summary.states.get(DEFERRED_BACKLOGS_KEY)
@@ -506,7 +506,7 @@ class LinkCollector:
             for row in self._sensors.rows
             if row.address != address and row.is_reachable and row.rate.can_change
         )
-        for witness in itertools.islice(witnesses, _WITNESS_COUNT):
+        for witness in itertools.islice(witnesses, WITNESS_COUNT):
             self.rate_controller.renew_version(witness)
 
     def _add_records(self, records: list[Record]) -> None:
@@ -520,6 +520,8 @@ class LinkCollector:
         self.rate_controller.review_rates(
             self.second, scheduler.estimate_load(is_usual=True), is_congested=scheduler.is_congested
         )
+        for address in self._end_witnesses.select_witnesses(self._sensors.rows, self.second):
+            self.rate_controller.renew_version(address)
         for address in self._unbound.list_due(self.second):
             scheduler.request_identity(address)
         beacon = scheduler.plan_frame(self.rate_controller.list_biases())
@@ -543,6 +545,8 @@ class LinkCollector:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
         if self._guard and (deferred := self._guard.save_if_changed()) is not None:
             self._records.append(StateRecord(DEFERRED_BACKLOGS_KEY, self._get_revision(), deferred))
+        if (ends := self._end_witnesses.save_if_changed()) is not None:
+            self._records.append(StateRecord(WITNESSED_ENDS_KEY, self._get_revision(), ends))
         duplicates = tuple(self._unbound.list_duplicates())
         memory = _LinkMemory(self.scheduler.has_lease, duplicates, self.scheduler.frame_seconds)
         if memory != self._memory:
