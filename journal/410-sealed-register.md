@@ -20,7 +20,7 @@ The revision counts only corrections and restores, so that two results of one re
 | What does an unsealed abandonment deliver? | Its stored readings | A block can arrive between the computation of the seal and its commit, be streamed, and then be masked. |
 | | **Nothing** | So an abandonment is refused while an edge may hold its seconds; otherwise the installation's history would be unavailable for the whole outage. |
 | What stops an owner with an earlier register? | The guard's list of ends | A seal or a correction increases an end, which that list takes for a rollback. It also applied only without a recovered majority, so not to a node that merely lags. |
-| | **One generation number** in the link's records and the gateway | It stops the whole link's streams, not one address. The guard's three witness sensors are gone, so a rollback with a gateway restart shows less often than before. Its effect is now temporary. |
+| | **One generation number** in the link's records and the gateway | It stops the whole link's streams, not one address. Without the guard's three witness sensors, a rollback with a gateway restart went unnoticed, so `collector/end_witnesses.py` has them again; see [435](435-review-of-fault-tests.md). |
 | Random id | Per installation | It defeats the sharing of `SensorColumns` templates. |
 | | **Per command** | The key also has the sensor, link and address. `--installation-id` repeats it, since otherwise every restore would need a visit to each changed device. |
 | Default range of `include` | All excluded readings | A returning device would replace its substitute again, with one careless command. |
@@ -34,7 +34,10 @@ The first version left a `LostRange` as it was: a later block won. A test on rea
 | Option | Assessment |
 |---|---|
 | Exclude those readings, as in a sealed gap | Importing a disk would need an `include` per sensor. An imported `LostRange` would also hide delivered readings, and released stores would change rows. |
-| **Withhold them until the owner has recorded a revision** | Chosen. All three follow an operator's command, and the device is not in doubt. But the system, not that command, begins the revision, and a query that meets such seconds first fails with 503. |
+| Withhold them until the owner has recorded a revision | The first choice (`ec9270e`). But no command brings an edge back, so rows changed without one. |
+| **Exclude a spool's readings, and withhold imported ones** | Chosen. The summary does not say whether the block or the `LostRange` came first, but the upload knows. It sets one mark per link, `edge/late-upload/1`, and from then on every such reading of that link needs `include`, which takes a whole dam. On other links the cause is `rejoin` or `restore`, which the revision's log entry names. |
+
+Two gaps remain. The log entry does not say who ran `rejoin`, or for which node. And if a spool's only upload into lost seconds is accepted while their `LostRange` is being committed, the mark is not set, and those readings are treated as imported.
 
 ## Released data
 `legacy_inventory.py` keeps every boundary, treats a redated end as sealed, and marks the other ends unsealed. The first seal uses a recorded final end. Only that module still parses the log, for an advanced start. `tests/release/test_released_registers.py` has 300 random registers that `5d861fb` itself wrote, with its rows and cursors.

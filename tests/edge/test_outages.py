@@ -4,6 +4,7 @@ import pytest
 
 from rokstad.formats.scenario import RadioOutage
 from rokstad.protocol.ranges import find_gaps
+from rokstad.series.stored import StoredSeries
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND, ClusterOptions
 from tests.support.simulated_cluster.edge import EDGE_NAME, EdgeCluster, run_edge_seed
 
@@ -143,8 +144,16 @@ def test_streams_wait_for_a_dead_edge_until_it_returns_or_is_abandoned(start_clu
         cluster.run_for(10)
         assert count_lost_seconds(cluster) > FLASH_SECONDS * cluster.options.sensor_count
         assert cluster.clients.delivered_counts[LINK] > 400 * cluster.options.sensor_count
+    lost_count = count_lost_seconds(cluster)
     cluster.finish_run()
     assert count_lost_seconds(cluster) == 0
+    # The spool is stored, but the rows that were delivered as `lost` remain so.
+    owned = cluster.get_owned_link()
+    series = [StoredSeries(sensor, owned.summary) for sensor in owned.sensors]
+    assert sum(end - start for each in series for start, end in each.list_excluded()) == lost_count
+    for each in series:
+        assert each.plan_span(START_SECOND, START_SECOND + 600).lost == each.list_excluded()
+        assert not each.list_recoveries()
 
 
 def test_what_a_live_edge_lacks_becomes_lost(start_cluster):

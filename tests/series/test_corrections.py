@@ -11,8 +11,10 @@ from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.delivery.views import ChangedRange
 from rokstad.errors import ConflictError, InvalidInputError, UnavailableError
-from rokstad.series.corrections import Inclusion, include_readings
+from rokstad.protocol.records import StateRecord
+from rokstad.series.corrections import Inclusion, include_late_readings, include_readings
 from rokstad.series.recoveries import apply_recoveries
+from rokstad.storage.summary import LATE_UPLOAD_KEY
 from tests.support.delivery import create_block
 from tests.support.register import AUTHOR, LINKS, SENSOR_ID, Register, get_values
 
@@ -144,7 +146,57 @@ def test_change_that_is_repeated_after_a_restore_continues_the_cursor():
     assert restored.list_excluded(0) == [(10, 40)]
 
 
-def test_readings_of_overwritten_seconds_are_withheld_until_a_revision_has_them():
+def create_late_upload():
+    """Return a register whose seconds 5 to 15 were streamed as lost, before a spool supplied 5."""
+    register = Register()
+    for start, end, symbol in (0, 5, 10), (5, 15, OVERWRITTEN), (15, 20, 10):
+        register.collect_samples(register.chain[0], 0, start, end, symbol)
+    register.read_stream()
+    blocks = create_block(0, 5, [1] * 3), create_block(0, 10, [1] * 2)
+    register.harness.commit_records(LINKS[0], StateRecord(LATE_UPLOAD_KEY, (0, 0), b""), *blocks)
+    return register
+
+
+def include_spool(register, bounds=(0, 100)):
+    reports = register.report_installations()
+    register.set_configuration(
+        include_late_readings(register.configuration, reports, bounds, AUTHOR)
+    )
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+@pytest.mark.parametrize("has_address", [False, True])
+def test_readings_of_an_abandoned_spool_are_excluded_until_a_command(has_address, is_abandoned):
+    register = create_late_upload()
+    if is_abandoned:
+        register.end_installation(30, "retired")
+        register.abandon_backlogs(100)
+    assert not register.harness.find_recoveries()
+    assert register.read_query() == register.read_new_stream() == register.read_stream()
+    assert list(get_values(register.read_query())) == [*range(5), *range(15, 20)]
+    assert register.list_excluded(0) == [(5, 8), (10, 12)]
+    assert len(get_values(register.read_device(0))) == 15
+    assert register.configuration.register_revision == 0
+
+    register.include_readings(0) if has_address else include_spool(register)
+    assert list(get_values(register.read_query())) == [*range(8), 10, 11, *range(15, 20)]
+    assert register.read_new_stream() == register.read_query()
+    register.read_stream()
+    assert register.changed == [create_range(5, 12)]
+    assert register.chain[0].changes[-1].user == AUTHOR.user
+    with pytest.raises(InvalidInputError, match="no selected sensor has excluded readings"):
+        include_spool(register)
+
+
+def test_inclusion_of_a_spool_takes_only_the_selected_and_stored_seconds():
+    register = create_late_upload()
+    include_spool(register, (6, 11))
+    register.harness.commit_records(LINKS[0], create_block(0, 8, [1]))
+    assert register.list_excluded(0) == [(5, 6), (8, 9), (11, 12)]
+    assert list(get_values(register.read_query())) == [*range(5), 6, 7, 10, *range(15, 20)]
+
+
+def test_imported_readings_of_overwritten_seconds_are_withheld_until_a_revision_has_them():
     register = Register()
     for start, end, symbol in (0, 5, 10), (5, 15, OVERWRITTEN), (15, 20, 10):
         register.collect_samples(register.chain[0], 0, start, end, symbol)

@@ -125,19 +125,25 @@ def list_excluded_readings(
 @instrument_app.command("include")
 def include_readings(
     cluster: ClusterOption,
-    sensor_id: Annotated[str, typer.Argument(metavar="ID")],
-    address: Annotated[int, typer.Option(help="The device, from `rokstad instrument excluded`.")],
-    link: Annotated[str | None, typer.Option(help="If several links have that address.")] = None,
+    sensor_id: Annotated[str | None, typer.Argument(metavar="[ID]")] = None,
+    address: Annotated[
+        int | None, typer.Option(help="The sensor's device, from `rokstad instrument excluded`.")
+    ] = None,
+    link: Annotated[str | None, typer.Option(help="Select the devices of this link.")] = None,
+    dam: Annotated[str | None, typer.Option(help="Select the devices of this dam.")] = None,
     start: _BoundOption = None,
     end: _BoundOption = None,
     reason: ReasonOption = "",
 ) -> None:
-    """Bring a device's excluded readings into its sensor's series, as a new revision."""
+    """Bring a device's excluded readings into its sensor's series, as a new revision.
+
+    Without --address, include what an abandoned spool has supplied for `lost` seconds.
+    """
     from rokstad.client import Client
 
     with Client.from_directory(cluster) as client:
         result = client.include_readings(
-            sensor_id, address, link=link, start=start, end=end, reason=reason
+            sensor_id, address, link=link, dam=dam, start=start, end=end, reason=reason
         )
     typer.echo(
         f"Revision {result.revision} has changed the rows from "

@@ -311,10 +311,11 @@ class Client:
 
     def include_readings(
         self,
-        sensor: str,
-        address: int,
+        sensor: str | None = None,
+        address: int | None = None,
         *,
         link: str | None = None,
+        dam: str | None = None,
         start: Time = None,
         end: Time = None,
         reason: str = "",
@@ -322,9 +323,11 @@ class Client:
         """Bring the excluded readings of a device into its sensor's series, as a new revision.
 
         Without `start` or `end`, that side stops at the readings of the sensor's other devices.
+        Without `address`, it takes what an abandoned spool has supplied for `lost` seconds, for
+        all the devices of `sensor`, `link` or `dam`.
         """
         body = build_parameters({}, start, end)
-        body.update(sensor=sensor, address=address, link=link, reason=reason)
+        body.update(sensor=sensor, address=address, link=link, dam=dam, reason=reason)
         return self._send_change("POST", "installations/inclusions", body, InclusionResult)
 
     def get_annotations(

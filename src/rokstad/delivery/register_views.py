@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import datetime
 
+from rokstad.configuration.model import Configuration
 from rokstad.delivery.annotations import Annotation, AnnotationType
 from rokstad.delivery.times import convert_optional_second, convert_to_datetime
 from rokstad.protocol.inventory import Change, ChangeAction, SensorInfo
@@ -141,6 +142,18 @@ def build_excluded_list(reports: Iterable[InstallationReport]) -> ExcludedList:
             for each in report.excluded
         ]
     )
+
+
+def build_inclusion_result(
+    configuration: Configuration, reports: Iterable[InstallationReport]
+) -> InclusionResult:
+    """Return the newest revision in `configuration` of the installations of `reports`."""
+    sensors = (configuration.links[each.sensor.link][each.sensor.address] for each in reports)
+    corrections = [each.corrections[-1] for each in sensors if each.corrections]
+    revision = max(each.revision for each in corrections)
+    newest = [each for each in corrections if each.revision == revision]
+    changed = min(each.start for each in newest), max(each.end for each in newest)
+    return InclusionResult(revision, *map(convert_to_datetime, changed))
 
 
 def build_annotation_list(

@@ -33,7 +33,7 @@ from rokstad.series.register import (
     needs_seal,
 )
 from rokstad.series.stored import SpanPlan, StoredSeries
-from rokstad.storage.summary import get_horizon, get_sealed_generation
+from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon, get_sealed_generation
 
 # Streams that keep up are served from each sensor's newest blocks, with no disk read.
 _CACHED_BLOCK_COUNT = 3
@@ -130,6 +130,13 @@ class LinkSource:
             return []
         series = self.get_series(address)
         return [Recovery(series.sensor, ranges)] if (ranges := series.list_recoveries()) else []
+
+    def find_first_late_second(self) -> int | None:
+        """Return the first lost second of the link that has an excluded reading from a spool."""
+        if LATE_UPLOAD_KEY not in self._summary.states:
+            return None
+        series = (self.get_series(each) for each in self._summary.lost if each < len(self.sensors))
+        return min((each.late[0][0] for each in series if each.late), default=None)
 
     def has_unverified_prefix(self, address: int, start: int, end: int = MAX_SECOND) -> bool:
         """Return whether `[start, end)` has seconds before a first sample that a loss preceded.

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from functools import partial
 
 from rokstad.alarms.conditions import AlarmCondition
+from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.configuration import sensor_changes
 from rokstad.configuration.register import Author
 from rokstad.context.node_context import NodeContext
@@ -17,7 +18,7 @@ from rokstad.node.administrator_calls import RESOLVE_END, EndRequest
 from rokstad.node.clocks import vote_link_time
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range
+from rokstad.protocol.ranges import Range, subtract_ranges
 from rokstad.series.register import get_installed_range, has_bounds, has_ended
 
 # A clock disagrees with another one, or with a stored reading, beyond this difference.
@@ -62,15 +63,23 @@ class InstallationService:
     def list_excluded_readings(self, owned: OwnedLink) -> list[AlarmCondition] | None:
         """Return an event for each boundary beyond which a device has stored readings.
 
-        Each is raised once, and stays open until an operator acknowledges it.
+        Each is raised once, and stays open until an operator acknowledges it. The late readings of
+        a spool concern most sensors, so they are one condition of the link, until their inclusion.
         """
         served = self._delivery.served.links.get(owned.link)
         if served is None:
             return None
         alarm_conditions = []
+        if (second := served.source.find_first_late_second()) is not None:
+            message = (
+                f"An abandoned spool has supplied readings from {format_time(second)} on whose "
+                "seconds are `lost` in their series. `rokstad instrument excluded` lists them, and "
+                "`rokstad instrument include` with `--link` or `--dam` brings them in."
+            )
+            alarm_conditions.append(AlarmCondition(LINK_ADDRESS, second, message))
         for sensor in filter(has_bounds, owned.sensors):
             series = served.source.get_series(sensor.address)
-            if excluded := series.list_excluded():
+            if excluded := subtract_ranges(series.list_excluded(), series.late):
                 boundary = series.start if excluded[-1][1] <= series.start else series.end
                 message = (
                     f"The device at address {sensor.address} has readings from "

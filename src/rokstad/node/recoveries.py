@@ -1,4 +1,4 @@
-"""Commits a revision when an owned link gets readings for seconds that were `lost`."""
+"""Commits a revision when an imported disk or backup has readings for seconds that were `lost`."""
 
 import asyncio
 import time
@@ -13,11 +13,11 @@ from rokstad.errors import RokstadError
 from rokstad.series.recoveries import Recovery, apply_recoveries
 
 _CHECK_INTERVAL_SECONDS = 0.5
-# Each commit renews the epochs of its links, which interrupts an edge's upload.
+# Each commit renews the epochs of its links.
 _COMMIT_INTERVAL_SECONDS = 5.0
 # A search lets replication run at this interval.
 _SLICE_SECONDS = 0.005
-_REASON = "a spool, disk or backup has supplied readings that the device had overwritten"
+_REASON = "`rokstad rejoin` or `restore` has imported readings that the device had overwritten"
 
 _logger = structlog.get_logger()
 

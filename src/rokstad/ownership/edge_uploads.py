@@ -27,8 +27,8 @@ from rokstad.protocol.records import (
     StateRecord,
 )
 from rokstad.storage.batches import pack_records
-from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND
-from rokstad.storage.summary import get_horizon
+from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, clip_ranges
+from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon
 
 # The revision of a device that an edge has bound. Any record of an owner replaces it.
 _BINDING_REVISION = (0, 1)
@@ -86,6 +86,12 @@ def select_new_records(
             records.append(create_binding(address, device.series_id))
         start = max(summary.series_starts.get(address, MIN_SECOND), horizon)
         records += _clip_records(device, sensor, summary, (start, end))
+    if LATE_UPLOAD_KEY not in summary.states and any(
+        clip_ranges(summary.lost.get(each.address, ()), each.start, each.end)
+        for each in records
+        if type(each) is Block
+    ):
+        records.insert(0, StateRecord(LATE_UPLOAD_KEY, (0, 0), b""))
     return records, unplaced
 
 

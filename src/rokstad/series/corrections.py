@@ -1,4 +1,4 @@
-"""An operator's command that brings a device's excluded readings into its sensor's series."""
+"""An operator's commands that bring a device's excluded readings into its sensor's series."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -11,10 +11,10 @@ from rokstad.configuration.model import Configuration
 from rokstad.configuration.register import Author
 from rokstad.errors import ConflictError, InvalidInputError
 from rokstad.protocol.inventory import Correction, SealedGaps, SensorInfo
-from rokstad.protocol.ranges import Range, add_range, subtract_ranges
+from rokstad.protocol.ranges import Range, add_range, add_ranges, subtract_ranges
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.series.register import get_installed_range, needs_seal
-from rokstad.series.stored import StoredSeries
+from rokstad.series.stored import StoredSeries, intersect_ranges
 from rokstad.storage.coverage import clip_ranges
 
 
@@ -29,6 +29,8 @@ class InstallationReport(msgspec.Struct, frozen=True, array_like=True):
     # Whether it has an end, and streams would wait for its device after that.
     has_backlog: bool
     excluded: list[Range]
+    # The part of `excluded` whose seconds the device had reported as overwritten.
+    late: list[Range]
 
 
 class Inclusion(NamedTuple):
@@ -53,6 +55,7 @@ def report_installation(series: StoredSeries) -> InstallationReport:
         series.first_sample,
         series.has_backlog(series.end),
         series.list_excluded(),
+        series.late,
     )
 
 
@@ -75,6 +78,7 @@ def include_readings(
     index = [(each.link, each.address) for each in chain].index(inclusion[:2])
     included = _select_seconds(reports, index, inclusion)
     extended, changed = _extend_installation(chain[index], included)
+    extended = _recover_seconds(extended, intersect_ranges(reports[index].late, included))
     start = get_installed_range(extended)[0]
     predecessors = [_truncate_installation(each, start) for each in chain[:index]]
     corrected = sensor_changes.align_chain([*predecessors, extended, *chain[index + 1 :]])
@@ -90,8 +94,42 @@ def include_readings(
     return replace(configuration, correction_revision=correction.revision)
 
 
+def include_late_readings(
+    configuration: Configuration,
+    reports: Sequence[InstallationReport],
+    bounds: Range,
+    author: Author,
+) -> Configuration:
+    """Include the late readings of `reports` within `bounds`, as one revision."""
+    revision, updated = configuration.register_revision + 1, []
+    for report in reports:
+        sensor = configuration.links[report.sensor.link][report.sensor.address]
+        installed = clip_ranges([get_installed_range(sensor)], *bounds)
+        if not (included := intersect_ranges(report.late, installed)):
+            continue
+        if _get_state(sensor) != _get_state(report.sensor) or needs_seal(sensor):
+            raise ConflictError(f"a change of sensor {sensor.sensor_id!r} is in progress; retry")
+        sensor, changed = _extend_installation(_recover_seconds(sensor, included), included)
+        updated.append(
+            sensor_changes.log_correction(sensor, Correction(revision, *changed), author)
+        )
+    if not updated:
+        raise InvalidInputError(
+            "no selected sensor has excluded readings from an edge collector's spool; for those "
+            "beyond an installation's start or end, give the sensor and the address"
+        )
+    configuration = sensor_changes.update_installations(configuration, updated)
+    return replace(configuration, correction_revision=revision)
+
+
 def _get_state(sensor: SensorInfo) -> tuple[object, ...]:
-    return sensor.link, sensor.address, get_installed_range(sensor), sensor.sealed_gaps
+    bounds = get_installed_range(sensor)
+    return sensor.link, sensor.address, bounds, sensor.sealed_gaps, sensor.recovered_ranges
+
+
+def _recover_seconds(sensor: SensorInfo, seconds: Sequence[Range]) -> SensorInfo:
+    add_ranges(recovered := list(sensor.recovered_ranges), seconds)
+    return replace(sensor, recovered_ranges=tuple(recovered))
 
 
 def _select_seconds(

@@ -1,8 +1,8 @@
-"""Begins a revision for readings whose seconds a device had reported as overwritten.
+"""Records the effect of `rejoin` or `restore` on seconds that a device had reported as overwritten.
 
-They come from an abandoned spool, or from a disk or backup that an operator has brought back. They
-are the installation's own, so they belong in its series, but consumers may have them as `lost`.
-They are withheld until the register has this record.
+The imported disk or backup can have their readings, or have them as lost where the cluster has
+readings. The reading wins, but consumers may have it as `lost`, so it is withheld until the
+register has this record. The readings of an abandoned spool need `include` instead.
 """
 
 from collections.abc import Sequence
@@ -46,7 +46,7 @@ def _add_recovery(
 ) -> SensorInfo:
     corrections, start, end = list(sensor.corrections), ranges[0][0], ranges[-1][1]
     if sensor.changes and sensor.changes[-1].action == "recovered":
-        # An upload spans many revisions, which must not each enlarge the register.
+        # A repair spans many revisions, which must not each enlarge the register.
         previous = corrections.pop()
         start, end = min(start, previous.start), max(end, previous.end)
     else:

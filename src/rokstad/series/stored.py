@@ -2,7 +2,8 @@
 
 An installation supplies the seconds from `valid_from`, or without one from the device's first
 sample, until `valid_until`. Those before the first sample have no reading. Its device's readings
-outside that range or in a sealed gap are excluded: only a query of the device returns them.
+outside that range or in a sealed gap are excluded: only a query of the device returns them. So are
+the late readings, which an abandoned spool has supplied for lost seconds.
 """
 
 from collections.abc import Iterable, Sequence
@@ -18,7 +19,7 @@ from rokstad.protocol.records import LinkSummary
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.series.register import get_source, has_bounds, has_ended, has_unsealed_gaps
 from rokstad.storage.coverage import Coverage, clip_ranges
-from rokstad.storage.summary import get_horizon
+from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,6 +72,8 @@ class StoredSeries:
         self._stored = summary.covered.get(stream_id, [])
         self._lost = summary.lost.get(stream_id, [])
         self._newest = summary.newest.get(stream_id)
+        self._recovered = sensor.recovered_ranges
+        self._has_late_upload = LATE_UPLOAD_KEY in summary.states
         self._sealed_gaps: tuple[Range, ...] = ()
         if (gaps := sensor.sealed_gaps) and not (is_device_query and self.first_sample is not None):
             self.first_sample = max(gaps.first_sample, self.horizon)
@@ -82,6 +85,17 @@ class StoredSeries:
     @cached_property
     def covered(self) -> Sequence[Range]:
         """The seconds for which the installation supplies a stored reading."""
+        return subtract_ranges(self.installed, late) if (late := self.late) else self.installed
+
+    @cached_property
+    def late(self) -> list[Range]:
+        """The lost seconds whose readings are excluded until an operator includes them."""
+        is_excluded = self._has_late_upload and not self._is_device_query
+        return self._list_lost_readings(self._stored) if is_excluded else []
+
+    @cached_property
+    def installed(self) -> Sequence[Range]:
+        """The stored seconds that no boundary or sealed gap excludes."""
         covered = self._stored
         if covered and (covered[0][0] < self.start or covered[-1][1] > self.end):
             covered = clip_ranges(covered, self.start, self.end)
@@ -99,22 +113,20 @@ class StoredSeries:
         return not (has_unsealed_gaps(sensor) and start < self.end)
 
     def list_recoveries(self, start: int = MIN_SECOND, end: int = MAX_SECOND) -> list[Range]:
-        """Return the readings of `[start, end)` that were `lost`, and that no revision has yet."""
-        if not self._lost:
+        """Return the imported readings of `[start, end)` that were `lost`, and lack a revision."""
+        if self._has_late_upload or not self._lost:
             return []
-        lost = clip_ranges(self._lost, start, end)
-        stored = [part for each in lost for part in clip_ranges(self.covered, *each)]
-        return subtract_ranges(stored, self.sensor.recovered_ranges)
+        return self._list_lost_readings(self.installed, start, end)
 
     def list_excluded(self) -> list[Range]:
-        """Return the device's stored seconds that sealed boundaries leave outside the series."""
-        outside: list[Range] = []
+        """Return the device's stored seconds that are late, or outside a sealed boundary."""
+        outside = list(self.late)
         if not self.sensor.is_start_unsealed:
             add_range(outside, MIN_SECOND, self.start)
         add_ranges(outside, self._sealed_gaps)
         if not self.sensor.is_end_unsealed:
             add_range(outside, self.end, MAX_SECOND)
-        return [part for each in outside for part in clip_ranges(self._stored, *each)]
+        return intersect_ranges(self._stored, outside)
 
     def clamp_to_start(self, second: int) -> int:
         """Return the first second from `second` on that the series has, or may have."""
@@ -204,16 +216,30 @@ class StoredSeries:
         """Return the second that stands for a prefix of unknown length."""
         return max(self._find_known_start() - 1, self.horizon)
 
+    def _list_lost_readings(
+        self, stored: Sequence[Range], start: int = MIN_SECOND, end: int = MAX_SECOND
+    ) -> list[Range]:
+        lost = intersect_ranges(stored, clip_ranges(self._lost, start, end))
+        return subtract_ranges(lost, self._recovered)
+
     def _find_known_start(self) -> int:
         starts = [ranges[0][0] for ranges in (self.covered, self._lost) if ranges]
         return min([*starts, self._valid_until])
 
 
+def intersect_ranges(ranges: Sequence[Range], selected: Iterable[Range]) -> list[Range]:
+    """Return the parts of `ranges` within `selected`. Both are sorted and disjoint."""
+    return [part for each in selected for part in clip_ranges(ranges, *each)]
+
+
 def find_series_coverage(sensors: Iterable[SensorInfo], summary: LinkSummary) -> Coverage:
-    """Return `summary.covered` without the readings that a link's `sensors` exclude."""
+    """Return `summary.covered` without what the boundaries of a link's `sensors` exclude.
+
+    Late readings remain: their device is not in doubt, so alarms evaluate them.
+    """
     covered = summary.covered.copy()
     for sensor in filter(has_bounds, sensors):
         covered.pop(sensor.address, None)
-        if ranges := StoredSeries(sensor, summary).covered:
+        if ranges := StoredSeries(sensor, summary).installed:
             covered[sensor.address] = list(ranges)
     return covered

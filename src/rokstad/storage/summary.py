@@ -35,6 +35,9 @@ HORIZON_KEY = "retention/horizon/1"
 # The generation of the configuration from which the link's newest seal was computed, as a
 # big-endian integer. An owner with an earlier one may lack that boundary.
 SEALED_GENERATION_KEY = "register/generation/1"
+# An empty record: an edge collector has uploaded readings for lost seconds of the link. From then
+# on, a lost second stays lost until an operator includes its reading.
+LATE_UPLOAD_KEY = "edge/late-upload/1"
 
 
 def encode_generation(generation: int) -> bytes:

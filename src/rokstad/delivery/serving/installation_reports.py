@@ -1,6 +1,7 @@
 """What the owners have stored of installations, for the commands that change the register."""
 
 from collections.abc import Sequence
+from functools import partial
 
 import msgspec
 
@@ -27,19 +28,27 @@ class LinkInstallations(msgspec.Struct, array_like=True):
 
 
 _INSTALLATIONS = Call("inventory/2/reports", GatherRequest, dict[str, LinkInstallations])
+# Its answer omits the installations without excluded readings.
+_EXCLUSIONS = Call("inventory/2/exclusions", GatherRequest, dict[str, LinkInstallations])
 
 
 def register_report_handler(context: NodeContext, served_links: ServedLinks) -> None:
     """Answer `gather_installations` for the links that this node owns."""
 
-    async def answer_request(request: GatherRequest) -> dict[str, LinkInstallations]:
+    async def answer_request(
+        request: GatherRequest, *, is_excluded_only: bool = False
+    ) -> dict[str, LinkInstallations]:
         return {
             link: LinkInstallations(
                 None if served.owned.second is None else served.estimate_second(),
                 served.sample_idle_seconds(),
                 served.has_read_quorum,
                 served_links.get_drained_second(link),
-                {each: report_installation(served.source.get_series(each)) for each in addresses},
+                {
+                    series.sensor.address: report_installation(series)
+                    for series in map(served.source.get_series, addresses)
+                    if not is_excluded_only or series.list_excluded()
+                },
             )
             for link, addresses in request.addresses.items()
             if (served := served_links.links.get(link))
@@ -48,6 +57,7 @@ def register_report_handler(context: NodeContext, served_links: ServedLinks) -> 
         }
 
     _INSTALLATIONS.register_handler(context.transport, answer_request)
+    _EXCLUSIONS.register_handler(context.transport, partial(answer_request, is_excluded_only=True))
 
 
 async def gather_installations(
@@ -59,11 +69,15 @@ async def gather_installations(
 
 
 async def fetch_complete_reports(
-    context: NodeContext, sensors: Sequence[SensorInfo]
+    context: NodeContext, sensors: Sequence[SensorInfo], *, is_excluded_only: bool = False
 ) -> list[InstallationReport]:
-    """Return the report of each of `sensors`, or raise UnavailableError if one may lack records."""
-    links = await gather_installations(context, sensors)
+    """Return the report of each of `sensors`, or raise UnavailableError if one may lack records.
+
+    With `is_excluded_only`, those without excluded readings are omitted.
+    """
+    call = _EXCLUSIONS if is_excluded_only else _INSTALLATIONS
+    links = await calls.gather_from_owners(context, call, GatherRequest(group_addresses(sensors)))
     for link, answer in links.items():
         if not answer.has_read_quorum:
             raise UnavailableError(f"link {link!r} has no recovered majority of replicas")
-    return [links[sensor.link].reports[sensor.address] for sensor in sensors]
+    return [report for each in sensors if (report := links[each.link].reports.get(each.address))]

@@ -7,7 +7,6 @@ from typing import Annotated
 
 import msgspec
 from fastapi import APIRouter, Query, Request, Response
-from msgspec.structs import astuple
 
 from rokstad.configuration.register import Author, EditableFields, SensorFields
 from rokstad.configuration.sensor_changes import edit_sensors
@@ -17,16 +16,17 @@ from rokstad.delivery.register_views import (
     InclusionResult,
     InstallationList,
     build_excluded_list,
+    build_inclusion_result,
     build_installation_list,
 )
 from rokstad.delivery.selection import select_device
 from rokstad.delivery.serving.installation_reports import fetch_complete_reports
 from rokstad.delivery.serving.link_times import fetch_link_seconds
 from rokstad.delivery.serving.service import DeliveryService
-from rokstad.delivery.times import convert_to_datetime, parse_time_range
+from rokstad.delivery.times import parse_time_range
+from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.series.corrections import Inclusion, include_readings
-from rokstad.series.register import has_bounds
+from rokstad.series.corrections import Inclusion, include_late_readings, include_readings
 from rokstad.web.api.admission import Admission, Reservations
 from rokstad.web.api.bodies import JsonBody
 from rokstad.web.api.limits import MAX_EDITED_SENSORS
@@ -57,11 +57,15 @@ class InclusionRequest(msgspec.Struct, forbid_unknown_fields=True):
 
     Without `start` or `end`, that side stops at the readings of the sensor's other devices. `link`
     is needed only if the sensor has had that address on several links.
+
+    Without `address`, the devices of `sensor`, `link` or `dam` are to supply the readings that an
+    abandoned spool has uploaded for `lost` seconds.
     """
 
-    sensor: str
-    address: int
+    sensor: str | None = None
+    address: int | None = None
     link: str | None = None
+    dam: str | None = None
     start: str | None = None
     end: str | None = None
     reason: str = ""
@@ -140,8 +144,7 @@ def create_register_router(
     ) -> Response:
         """The stored readings that are outside their sensor's series."""
         sensors = await admission.admit_query(reservations, scope, parameters)
-        bounded = await delivery.query_workers.run_function(list, filter(has_bounds, sensors))
-        reports = await fetch_complete_reports(context, bounded)
+        reports = await fetch_complete_reports(context, sensors, is_excluded_only=True)
         return encode_json_response(build_excluded_list(reports))
 
     @router.post(
@@ -152,33 +155,41 @@ def create_register_router(
     async def include_excluded_readings(
         caller: Operator, request: Request, reservations: Reservations, scope: CallerScope
     ) -> Response:
-        """Bring a device's excluded readings into its sensor's series, as a new revision."""
+        """Bring excluded readings into their sensors' series, as a new revision."""
         body = await _INCLUSION_BODY.read_value(request)
-        scope.require_sensors([body.sensor])
+        if body.sensor is not None:
+            scope.require_sensors([body.sensor])
+        elif body.address is not None:
+            raise InvalidInputError(f"address {body.address} needs a sensor")
+        elif body.link is None and body.dam is None:
+            raise InvalidInputError("one of sensor, link and dam is required")
         start, end = parse_time_range(body.start, body.end)
-        chain = await admission.admit_query(
-            reservations, scope, SelectionParameters(sensor=[body.sensor])
-        )
-        if len(chain) < len((await delivery.get_catalog()).chains.get(body.sensor, ())):
-            raise OutOfScopeError(f"an installation of sensor {body.sensor!r}")
-        (device,) = select_device((e for e in chain if body.link in (None, e.link)), body.address)
-        inclusion = Inclusion(
-            device.link,
-            device.address,
-            None if body.start is None else start,
-            None if body.end is None else end,
-        )
-        configuration = await context.update_configuration(
-            partial(
-                include_readings,
-                reports=await fetch_complete_reports(context, chain),
-                inclusion=inclusion,
-                author=Author(caller.name, int(time.time()), body.reason),
+        author = Author(caller.name, int(time.time()), body.reason)
+        selection = SelectionParameters(sensor=_list_value(body.sensor))
+        if body.sensor is None:
+            selection = SelectionParameters(link=_list_value(body.link), dam=_list_value(body.dam))
+        sensors = await admission.admit_query(reservations, scope, selection)
+        selected = [e for e in sensors if body.link in (None, e.link) and body.dam in (None, e.dam)]
+        if body.sensor is None or body.address is None:
+            reports = await fetch_complete_reports(context, selected, is_excluded_only=True)
+            edit = partial(include_late_readings, reports=reports, bounds=(start, end))
+        else:
+            if len(sensors) < len((await delivery.get_catalog()).chains.get(body.sensor, ())):
+                raise OutOfScopeError(f"an installation of sensor {body.sensor!r}")
+            (device,) = select_device(selected, body.address)
+            inclusion = Inclusion(
+                device.link,
+                device.address,
+                None if body.start is None else start,
+                None if body.end is None else end,
             )
-        )
-        revision, *changed = astuple(
-            configuration.links[device.link][device.address].corrections[-1]
-        )
-        return encode_json_response(InclusionResult(revision, *map(convert_to_datetime, changed)))
+            reports = await fetch_complete_reports(context, sensors)
+            edit = partial(include_readings, reports=reports, inclusion=inclusion)
+        configuration = await context.update_configuration(partial(edit, author=author))
+        return encode_json_response(build_inclusion_result(configuration, reports))
 
     return router
+
+
+def _list_value(value: str | None) -> list[str]:
+    return [] if value is None else [value]
