@@ -33,13 +33,11 @@ def test_backlog_is_not_dearer_and_drains(sensor_count, budget, options):
 def test_backlog_uses_the_airtime_and_keeps_the_newest_readings_current(loss):
     events = [RadioOutage(LINK, 400, 700)]
     run = LinkRun(create_values(200, 1400), radio=RadioSettings(loss=loss), events=events)
-    ages = [
-        run.start + second - status.newest_second
-        for second in range(1220, 1300, 10)
-        for status in run.run_until(second).collector.get_sensor_statuses()
-    ]
-    # Repeated losses can delay any one packet.
-    assert np.percentile(ages, 99 if loss else 100) <= 120 and max(ages) <= 150
+    for second in range(1180, 1300, 10):
+        statuses = run.run_until(second).collector.get_sensor_statuses()
+        ages = [run.field.second - each.newest_second for each in statuses]
+        # Repeated losses can delay any one report.
+        assert np.percentile(ages, 99 if loss else 100) <= 120 and max(ages) <= 150
     assert sum(run.byte_counts[second] for second in range(1130, 1270)) >= 0.8 * 250 * 140
 
 

@@ -158,5 +158,8 @@ def damage_disk(cluster: Cluster, rng: random.Random, node: str, kind: str) -> N
         cluster.corrupted_nodes.add(node)
         return
     shutil.rmtree(data_directory)
+    # No snapshot has a corrupt log, so a backup may no longer report one.
+    corrupted = cluster.corrupted_files[node]
+    corrupted -= {each for each in corrupted if each[0] == "log.sqlite"}
     if kind == "old":
         shutil.copytree(cluster.run_directory / "snapshots" / node, data_directory)

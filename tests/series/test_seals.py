@@ -64,6 +64,27 @@ def test_stream_of_the_new_link_has_the_rows_of_the_series():
     assert register.read_new_stream(LINKS[1:]) == register.read_query()[15:]
 
 
+@pytest.mark.parametrize("action", ["moved", "retired"])
+def test_stream_passes_an_abandoned_backlog_whose_successor_became_empty(action):
+    register, _ = create_register(5)
+    register.end_installation(10, abandons_backlog=True)
+    register.end_installation(10, action, LINKS[1])
+    assert list_states(register.read_stream()) == ["ok"] * 5 + ["lost"] * 5
+
+
+@pytest.mark.parametrize("action", ["replaced", "retired"])
+def test_range_past_a_sealed_end_needs_no_read_barrier(action):
+    register, _ = create_register(10)
+    register.end_installation(10, action)
+    assert not register.harness.get_series(register.chain[0]).is_sealed(12, 15)
+    register.seal_installations()
+    sensor = register.chain[0]
+    series = register.harness.get_series(sensor)
+    assert series.is_sealed(0, 110) and series.is_fully_covered(0, 110)
+    device = register.harness.sources[sensor.link].get_series(0, is_device_query=True)
+    assert not device.is_fully_covered(12, 15)
+
+
 def test_sealed_end_and_gaps_need_no_read_quorum():
     register, _ = create_register(5)
     register.end_installation(10, abandons_backlog=True)
