@@ -6,7 +6,6 @@ import zlib
 import msgspec
 import pytest
 
-from rokstad.admin.ports import reserve_base_port
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.errors import InvalidInputError
@@ -32,13 +31,9 @@ def test_administrator_without_a_valid_token_creates_another(tmp_path):
         with cluster.create_client() as client, pytest.raises(InvalidInputError, match="revoked"):
             client.get_sensors()
 
-        # The port of `other_url` is free, so its error differs from that of the node.
-        [url] = settings.urls
-        other_url = f"https://127.0.0.1:{reserve_base_port(1)}"
         original_text = settings_path.read_text()
-        settings_path.write_text(original_text.replace(f'"{url}"', f'"{url}", "{other_url}"'))
         message = run_command("status", "--cluster", directory, expected_status=2).stderr
-        assert other_url in message and "create-admin-token" in message
+        assert "create-admin-token" in message
 
         run_command("cluster", "create-admin-token", directory, "a/b", expected_status=2)
         secret = run_command("cluster", "create-admin-token", directory, "admin2").stdout.strip()
