@@ -73,5 +73,4 @@ The aim was over 1,000 lines fewer, and the source is only 157 shorter: 2,107 we
 - `series.register.get_source` maps an installation to one `(link, stream_id, start, end)`, and `StoredSeries` reads the summary through it. With several sources, `SpanPlan`, the arrays of `LinkSource` and the polls, which are indexed by address, must follow.
 - A new flash at the same address is still merged into one stream, so the known issues about takeovers in a rollback stay.
 - `storage/identities.py` matches installations by sensor id and error bound. Restoring a newer backup after a repeated change can therefore put two devices with different `installation_id`s at one address.
-- An edge uploads nothing after `valid_until`, so those readings stay on the device instead of being stored as excluded.
 - `sensor_changes.py` still reads the log to tell a scheduled retirement from a past one.
