@@ -138,3 +138,14 @@ def test_unplaced_devices_are_kept_and_sent_again_only_when_offered(spool):
         uploader.offer_unplaced_chunks("link")
         assert answer_upload(unplaced_indices) == expected
     assert spool.byte_count == 0
+
+
+def test_links_take_turns_with_their_live_chunks(spool):
+    for link, second in ("a", 3), ("a", 4), ("b", 1), ("b", 2):
+        spool.add_chunk(link, Priority.LIVE, second, create_chunk(0, 40_000))
+    frames = []
+    uploader = Uploader(spool, Clock(), random.Random(0), lambda _, frame: frames.append(frame))
+    uploader.window.size = 1 << 20
+    uploader.send_pieces({"a": "node", "b": "node"})
+    links = [messages.decompress_value(frame, messages.EDGE_DECODER)[0][0] for frame in frames]
+    assert links[:4] == ["a", "b", "a", "b"]

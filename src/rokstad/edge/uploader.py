@@ -68,6 +68,8 @@ class Uploader:
         # The transfer of each priority that has unsent pieces.
         self._open: dict[Priority, _Transfer] = {}
         self._retry_times: dict[str, float] = {}
+        # By link: the number of its last live transfer among those of all links.
+        self._live_turns: Counter[str] = Counter()
         # By link: the highest id of the unplaced chunks that are to be offered again.
         self._offered_ids: dict[str, int] = {}
 
@@ -130,16 +132,22 @@ class Uploader:
             and self._retry_times.get(link, -math.inf) <= self._clock.now
         ]
         for priority in Priority:
-            if priority not in self._open:
-                firsts = filter(
-                    None, (next(self._iterate_chunks(k, priority), None) for k in links)
-                )
-                select = max if priority is Priority.LIVE else min
-                if first := select(firsts, key=lambda info: info.second, default=None):
-                    self._open[priority] = self._start_transfer(first.link, priority)
+            if priority not in self._open and (link := self._select_link(links, priority)):
+                self._open[priority] = self._start_transfer(link, priority)
             if priority in self._open:
                 return priority, self._open[priority]
         return None
+
+    def _select_link(self, links: list[str], priority: Priority) -> str | None:
+        """Links take turns with their live chunks. Otherwise the oldest chunk is next."""
+        firsts = filter(None, (next(self._iterate_chunks(link, priority), None) for link in links))
+        if priority is not Priority.LIVE:
+            oldest = min(firsts, key=lambda info: info.second, default=None)
+            return oldest.link if oldest else None
+        link = min((info.link for info in firsts), key=self._live_turns.__getitem__, default=None)
+        if link is not None:
+            self._live_turns[link] = max(self._live_turns.values(), default=0) + 1
+        return link
 
     def _iterate_chunks(self, link: str, priority: Priority) -> Iterator[ChunkInfo]:
         """Yield the unclaimed chunks in the order of their upload."""
