@@ -78,6 +78,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 ## The edge collector
 
 - 301: [When the dam cannot reach the cluster](301-backhaul-outage.md)
+- 360: [Takeover, handback and upload](360-edge-collector.md)
 
 ## Replication, ownership and workers
 
