@@ -53,15 +53,21 @@ from tests.release.fixture_writer import DURATION, LINK, SENSORS, START
 RELEASE_DIRECTORY = Path(__file__).parent
 END = START + DURATION
 # By release: the sequence numbers that its alarm state retains, and its channels' next ones.
-RETAINED_SEQUENCES = {"0.1.0": range(4), "a51c5a4": range(256, 2328), "0.2.0": range(256, 2326)}
+RETAINED_SEQUENCES = {
+    "0.1.0": range(4),
+    "a51c5a4": range(256, 2328),
+    "0.2.0": range(256, 2326),
+    "5d861fb": range(256, 2326),
+}
 CHANNEL_CURSORS = {
     "0.1.0": {"hook": 4, "mail": 2},
     "a51c5a4": {"hook": 2307, "mail": 1315},
     "0.2.0": {"mail": 706, "hook": 2242},
+    "5d861fb": {"hook": 2146, "mail": 594},
 }
 
 
-@pytest.fixture(params=["0.1.0", "a51c5a4", "0.2.0"])
+@pytest.fixture(params=["0.1.0", "a51c5a4", "0.2.0", "5d861fb"])
 def release(request):
     return request.param
 
@@ -211,7 +217,7 @@ def test_damaged_segment_file_is_kept_and_reported(directory, tmp_path):
     assert list_segment_files(path) == [damaged]
 
 
-@pytest.mark.parametrize("release", ["a51c5a4", "0.2.0"])
+@pytest.mark.parametrize("release", ["a51c5a4", "0.2.0", "5d861fb"])
 def test_fragments_and_annotations(store, configuration, responses):
     assert store.read_blocks(written.RECORD_LINK, [(0, START, END)]) == written.FRAGMENTS
     log = msgspec.msgpack.decode(configuration.documents["annotations"], type=AnnotationLog)

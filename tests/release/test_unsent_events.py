@@ -15,7 +15,7 @@ from tests.support.alarm_owner import run_owners
 directory, store = test_released_data.directory, test_released_data.store
 
 
-@pytest.mark.parametrize("release", ["a51c5a4", "0.2.0"])
+@pytest.mark.parametrize("release", ["a51c5a4", "0.2.0", "5d861fb"])
 def test_unsent_events_survive_the_new_format_and_a_failover(tmp_path, store):
     records = store.get_summary(LINK).states
     log = LinkAlarmState(LINK, {key: record.value for key, record in records.items()}).log
