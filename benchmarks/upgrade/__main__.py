@@ -1,5 +1,6 @@
-"""Follow docs/upgrade.md on three nodes that 88a501c (0.1.0), a51c5a4 or 9348237 (0.2.0) filled.
+"""Follow docs/upgrade.md on three nodes that an old release filled.
 
+The releases are 88a501c (0.1.0), a51c5a4, 9348237 (0.2.0) and 5d861fb.
 Run from the repository root, with mosquitto installed, and for 0.1.0 its dependency aiomqtt:
 
     mkdir /tmp/old && git archive a51c5a4 src | tar -x -C /tmp/old

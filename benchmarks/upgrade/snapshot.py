@@ -1,12 +1,17 @@
 """What programs read from a cluster, and the differences that would break them."""
 
+import json
 import time
 from collections.abc import Iterator
+from contextlib import closing
 
 import pyarrow as pa
 from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.upgrade.site import Site
+from rokstad.client.failover import NodePool, ResponseFile
+from rokstad.client.settings import load_client_settings
+from rokstad.delivery.schemas import CHECKPOINT_KEY
 
 # Routes whose responses an upgrade must not change, apart from new fields.
 _STORED_PATHS = ("tokens", "alarms/rules", "alarms/channels", "mqtt")
@@ -16,7 +21,7 @@ _LIVE_PATHS = ("sensors", "latest", "gaps", "links", "cluster", "alarms", "alarm
 _IDLE_SECONDS = 5
 
 
-def list_rows(table: pa.Table) -> list[list]:
+def list_rows(table: pa.Table | pa.RecordBatch) -> list[list]:
     """Return the rows of `table` as `[sensor_id, second, value, state]`."""
     seconds = table["timestamp"].cast(pa.timestamp("s", "UTC")).cast(pa.int64())
     columns = table["sensor_id"], seconds, table["value"], table["state"]
@@ -30,16 +35,30 @@ def read_rows(site: Site, **selectors: object) -> list[list]:
 
 
 def read_stream(site: Site, cursor: str | None) -> tuple[list[list], str]:
-    """Return the rows after `cursor`, and the cursor at which the stream is idle."""
+    """Return the rows after `cursor`, and the cursor at which the stream is idle.
+
+    The request omits `compression`, which `Client` sends and the old releases refuse.
+    """
+
+    def parse_response(response):
+        return pa.ipc.open_stream(ResponseFile(response)).iter_batches_with_custom_metadata()
+
+    settings = load_client_settings(site.cluster_directory)
+    body = {"format": "arrow", "cursor": cursor}
     rows, deadline = [], time.monotonic() + _IDLE_SECONDS
-    with site.create_client() as client:
-        for batch in client.stream_readings(cursor=cursor):
-            rows += list_rows(batch.readings)
-            if batch.readings.num_rows:
+    with closing(NodePool(settings.urls, settings.token, settings.ca_file, 30)) as nodes:
+        batches = nodes.iterate_response(
+            "POST", "/api/v1/stream", parse_response, json=body, timeout_seconds=20
+        )
+        for batch, metadata in batches:
+            rows += list_rows(batch)
+            # A repeated request resumes from here.
+            body["cursor"] = json.loads(metadata[CHECKPOINT_KEY])["cursor"]
+            if batch.num_rows:
                 deadline = time.monotonic() + _IDLE_SECONDS
             elif time.monotonic() > deadline:
                 break
-    return rows, batch.cursor
+    return rows, body["cursor"]
 
 
 def take_snapshot(site: Site) -> dict:
