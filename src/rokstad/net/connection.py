@@ -4,7 +4,7 @@ import asyncio
 import enum
 import socket
 from collections.abc import Callable
-from typing import cast
+from typing import Annotated, cast
 
 import msgspec
 import structlog
@@ -45,7 +45,7 @@ class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     channel: str
     request_id: int
     payload: bytes
-    timeout_seconds: float | None = None
+    timeout_seconds: Annotated[float, msgspec.Meta(ge=0)] | None = None
 
 
 class Hello(msgspec.Struct, frozen=True, array_like=True):
