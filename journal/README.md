@@ -92,6 +92,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 161: [Why a node's memory grew](161-node-memory.md)
 - 240: [Collectors in worker processes](240-worker-processes.md)
 - 242: [A round waits for a busy worker's batch](242-rounds-follow-batches.md)
+- 380: [One frame and one fsync for all links](380-batched-writes.md)
 
 ## Configuration, placement and keys
 
