@@ -10,8 +10,9 @@ import {
 } from "./api.js";
 import { createTextField, openDialog } from "./dialog.js";
 import { createAnchor, createButton, createCaption, createElement, createPanel } from "./dom.js";
+import { formatDuration } from "./format.js";
 import { createTable, createTimeColumn } from "./table.js";
-import { formatTime } from "./time.js";
+import { convertToSeconds, DAY, formatTime } from "./time.js";
 import { createRangeFields, readRange } from "./time-fields.js";
 
 const TYPES = {
@@ -33,21 +34,28 @@ export function formatAnnotation({ type, text }) {
   return `${TYPES[type].name}: ${text}`;
 }
 
-function openAnnotationForm(type, selectors, range) {
+// A mistyped year would hide the readings of decades as they arrive.
+function confirmFutureFlag(end, remainingSeconds, saveFlag) {
+  const text = `The flag ends at ${formatTime(end)}, ${formatDuration(remainingSeconds)} from ` +
+    "now. Every reading that arrives until then is invalid too.";
+  const label = "Flag future readings";
+  return openDialog(`${label}?`, createElement("p", {}, text), label, saveFlag);
+}
+
+function openAnnotationForm(type, selectors, range, now) {
   const { action, fieldLabel, effect } = TYPES[type];
   const content = [
     createRangeFields(range),
     createTextField(fieldLabel, "text", "", { required: true, maxLength: 1000, autofocus: true }),
     createCaption(effect),
   ];
-  openDialog(`${action}: ${selectors.sensor ?? selectors.dam}`, content, action, async (form) => {
-    await postResource("annotations", {
-      type,
-      ...selectors,
-      ...readRange(form),
-      text: form.elements.text.value,
-    });
-    requestRefresh();
+  openDialog(`${action}: ${selectors.sensor ?? selectors.dam}`, content, action, (form) => {
+    const annotation = { type, ...selectors, ...readRange(form), text: form.elements.text.value };
+    const saveAnnotation = () => postResource("annotations", annotation).then(requestRefresh);
+    const remainingSeconds = convertToSeconds(annotation.end) - now;
+    return type === "flag" && remainingSeconds > DAY
+      ? confirmFutureFlag(annotation.end, remainingSeconds, saveAnnotation)
+      : saveAnnotation();
   });
 }
 
@@ -89,13 +97,22 @@ const COLUMNS = [
 ];
 
 // `selectors` is { sensor } or { dam }. `getRange` returns the initial range of a new annotation.
-export function createAnnotationList(selectors, getRange = () => [null, null]) {
+// `getLinkTime` returns the link's time in seconds, which can be ahead of the browser's clock.
+export function createAnnotationList(
+  selectors,
+  getRange = () => [null, null],
+  getLinkTime = () => 0,
+) {
+  const getNow = () => Math.max(Date.now() / 1000, getLinkTime());
   const table = createTable("notes", COLUMNS, (row) => row.id, {
     pageSize: 10,
     emptyText: "No flags or notes.",
   });
   const buttons = ("sensor" in selectors ? ["flag", "note"] : ["note"]).map((type) =>
-    createButton(`${TYPES[type].action}…`, () => openAnnotationForm(type, selectors, getRange()))
+    createButton(
+      `${TYPES[type].action}…`,
+      () => openAnnotationForm(type, selectors, getRange(), getNow()),
+    )
   );
 
   async function loadAnnotations() {

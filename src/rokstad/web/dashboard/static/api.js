@@ -13,6 +13,8 @@ export class ConnectionError extends Error {}
 let generation = null;
 // The last change, while its outcome is unknown. Repeating it must not apply it twice.
 let pendingChange = null;
+// The promise of the change request that is in flight, until `takeRunningChange` returns it.
+let runningChange = null;
 // The key cookie with which `session` was last verified.
 let verifiedKey = null;
 
@@ -23,6 +25,12 @@ export function getPendingChange() {
 // `change` is a result of `getPendingChange` in the page that this one replaces.
 export function restorePendingChange(change) {
   pendingChange = change;
+}
+
+export function takeRunningChange() {
+  const request = runningChange;
+  runningChange = null;
+  return request;
 }
 
 // Another tab can replace the cookies by signing in. Throws if they are now another user's.
@@ -39,8 +47,12 @@ export async function verifySession() {
   verifiedKey = key;
 }
 
+function isChange(method, path) {
+  return method !== "GET" && !path.endsWith("/preview");
+}
+
 function identifyChange(method, path, body) {
-  if (method === "GET" || path.endsWith("/preview") || generation === null) return null;
+  if (!isChange(method, path) || generation === null) return null;
   const content = JSON.stringify([method, path, body]);
   if (pendingChange?.content !== content) {
     pendingChange = { content, key: crypto.randomUUID(), generation };
@@ -49,6 +61,16 @@ function identifyChange(method, path, body) {
 }
 
 export async function sendRequest(method, path, body, timeoutMs = TIMEOUT_MS) {
+  const request = fetchContent(method, path, body, timeoutMs);
+  if (isChange(method, path)) runningChange = request;
+  try {
+    return await request;
+  } finally {
+    if (runningChange === request) runningChange = null;
+  }
+}
+
+async function fetchContent(method, path, body, timeoutMs) {
   if (method !== "GET") await verifySession();
   const change = identifyChange(method, path, body);
   let response, text;
@@ -74,7 +96,7 @@ export async function sendRequest(method, path, body, timeoutMs = TIMEOUT_MS) {
   const content = isJson && text ? JSON.parse(text) : text;
   if (response.ok) return content;
   const error = new Error(content?.detail ?? `HTTP status ${response.status}`);
-  throw Object.assign(error, { field: content?.field });
+  throw Object.assign(error, { field: content?.field, status: response.status });
 }
 
 export function formatUrl(name, parameters = {}) {

@@ -1,5 +1,6 @@
 // Modal forms and their fields.
 
+import { takeRunningChange } from "./api.js";
 import { createButton, createElement, createErrorMessage } from "./dom.js";
 import { trackForm } from "./drafts.js";
 import { formatSentence } from "./format.js";
@@ -54,7 +55,27 @@ export function readNumber({ name, ariaLabel, value }) {
   return number;
 }
 
-// Shows a modal form, which closes once `submit(form)` resolves to anything but false.
+// A change that was sent cannot be cancelled, so the user is told its outcome.
+function reportSentChange(title, request) {
+  const text = "The change was already sent, so it could not be cancelled.";
+  const outcome = createElement("p", { role: "status" }, "Waiting for the result…");
+  let notice = null;
+
+  function showOutcome(message) {
+    outcome.textContent = message;
+    if (notice !== null) return;
+    notice = openNotice(title, [createElement("p", {}, text), outcome]).then(() => (notice = null));
+  }
+
+  showOutcome(outcome.textContent);
+  request.then(() => "It was saved.", (error) => {
+    const result = error.status < 500 ? "It was not saved." : "It may have been saved.";
+    return `${result} ${formatSentence(error.message)}`;
+  }).then(showOutcome);
+}
+
+// Shows a modal form, which closes once `submit(form, signal)` resolves to anything but false.
+// Closing the form aborts `signal`, which `submit` must check before any step that follows a wait.
 // If `submit` rejects, the form shows the error and focuses the input that `error.field` names.
 // Leaving the view closes the form, which would otherwise act on something that is not shown.
 // `subject` identifies what the form acts on, if the view and `title` do not.
@@ -62,6 +83,7 @@ export function readNumber({ name, ariaLabel, value }) {
 export function openDialog(title, content, submitLabel, submit, subject = null) {
   const message = createErrorMessage();
   const submitButton = createElement("button.primary", {}, submitLabel);
+  const controller = new AbortController();
 
   function showError(error) {
     message.textContent = error ? formatSentence(error.message) : "";
@@ -79,7 +101,7 @@ export function openDialog(title, content, submitLabel, submit, subject = null) 
     submitButton.ariaDisabled = "true";
     showError(null);
     try {
-      if ((await submit(form)) !== false) {
+      if ((await submit(form, controller.signal)) !== false) {
         discardDraft();
         dialog.close("submitted");
       }
@@ -107,6 +129,9 @@ export function openDialog(title, content, submitLabel, submit, subject = null) 
       releaseForm(isForced && !isSubmitted);
       removeEventListener("hashchange", interruptDialog);
       dialog.remove();
+      controller.abort();
+      const request = submitButton.ariaDisabled && takeRunningChange();
+      if (request) reportSentChange(title, request);
       resolve(isSubmitted);
     };
   });

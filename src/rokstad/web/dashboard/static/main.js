@@ -2,10 +2,10 @@
 
 import { createAlarmBadges } from "./alarm-list.js";
 import { ConnectionError, getResource, session, verifySession } from "./api.js";
-import { createElement } from "./dom.js";
+import { createElement, createHeading } from "./dom.js";
 import { exportDraft, importDraft } from "./drafts.js";
 import { findFailoverUrl } from "./failover.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatSentence } from "./format.js";
 import { patchChildren } from "./patch.js";
 import { purgePlots } from "./plotting.js";
 import { parseRoute } from "./route.js";
@@ -101,6 +101,21 @@ function showStatus({ cluster, alarms }) {
   document.title = countText ? `(${countText}) Rokstad` : "Rokstad";
 }
 
+// An id in the URL that the inventory lacks is not a failure of the node, so the page stays current.
+async function loadView(fleet) {
+  const loadedView = view;
+  let elements = view.elements;
+  try {
+    await view.refresh(fleet);
+  } catch (error) {
+    if (error.status !== 400 || !error.message.endsWith("is not in the inventory")) throw error;
+    const text = `${formatSentence(error.message)} Check the address, or use the search.`;
+    elements = [createHeading("Not found"), createElement("p", {}, text)];
+  }
+  const main = findElement("main");
+  if (loadedView === view && main.firstChild !== elements[0]) main.replaceChildren(...elements);
+}
+
 async function refreshView() {
   if (isClosed) return;
   clearTimeout(timer);
@@ -112,7 +127,7 @@ async function refreshView() {
       verifySession(),
     ]);
     otherNodes = cluster.nodes.filter((node) => node.name !== cluster.answered_by);
-    if (number === requestNumber) await view.refresh({ cluster, alarms });
+    if (number === requestNumber) await loadView({ cluster, alarms });
     if (number === requestNumber) showStatus({ cluster, alarms });
   } catch (error) {
     if (number === requestNumber) showFailure(error);

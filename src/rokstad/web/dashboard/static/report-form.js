@@ -25,7 +25,7 @@ export function openReportForm(dam) {
     }),
     createCaption("The report is one HTML file that can be printed or sent."),
   ];
-  openDialog(`Report for ${dam}`, content, "Download", async (form) => {
+  openDialog(`Report for ${dam}`, content, "Download", async (form, signal) => {
     const url = formatUrl("report", {
       dam,
       ...readRange(form),
@@ -34,6 +34,7 @@ export function openReportForm(dam) {
       reservoir: form.elements.reservoir.value || null,
     });
     const html = await sendRequest("GET", url, undefined, REPORT_TIMEOUT_MS);
+    signal.throwIfAborted();
     const href = URL.createObjectURL(new Blob([html], { type: "text/html" }));
     const download = `${dam} ${form.elements.start.value.slice(0, 10)}.html`;
     createElement("a", { href, download }).click();

@@ -128,7 +128,7 @@ export function openRuleForm(rule, revision, limits = null) {
       createElement("input", { name: "enabled", type: "checkbox", checked: rule.enabled ?? true }),
     ),
   ];
-  openDialog(isNew ? "New rule" : `Edit ${rule.name}`, content, "Review", (form) => {
+  openDialog(isNew ? "New rule" : `Edit ${rule.name}`, content, "Review", (form, signal) => {
     const edited = readRule(form);
     const edit = { put: [edited], revisions: { [edited.name]: revision } };
     return confirmRuleEdit(
@@ -136,6 +136,7 @@ export function openRuleForm(rule, revision, limits = null) {
       "Save",
       edit,
       () => sendRequest("POST", formatUrl("alarms/rules", { revision }), edited),
+      signal,
     );
   }, rule.name);
 }

@@ -50,14 +50,16 @@ function serializeEffects({ ending_alarms: alarms, ...effects }) {
 }
 
 // Shows the effects of `edit`, and calls `commit` once the user confirms the current ones.
-// Resolves to whether it did.
-export async function confirmRuleEdit(title, submitLabel, edit, commit) {
+// Resolves to whether it did. `formSignal` is that of the form which made `edit`, if any.
+export async function confirmRuleEdit(title, submitLabel, edit, commit, formSignal = null) {
   const loadPreview = () => postResource("alarms/rules/preview", edit);
   let preview = await loadPreview();
+  formSignal?.throwIfAborted();
   const listing = createElement("div.listing", {}, renderPreview(preview));
-  return openDialog(title, listing, submitLabel, async () => {
+  return openDialog(title, listing, submitLabel, async (_form, signal) => {
     const confirmed = preview;
     preview = await loadPreview();
+    signal.throwIfAborted();
     if (serializeEffects(preview) !== serializeEffects(confirmed)) {
       patchChildren(listing, renderPreview(preview));
       throw new Error(

@@ -61,7 +61,9 @@ export function createSeriesPlot(id, linkedPlots) {
     });
     const traces = [...envelopes, ...otherLines, { ...ownLine, legendrank: 1 }];
     // The limits are in the present unit.
-    const limitShapes = units.has(sensor.unit) ? createLimitShapes(limits) : [];
+    const limitShapes = units.has(sensor.unit)
+      ? createLimitShapes(limits, traces.filter(({ yaxis }) => yaxis === getAxisId(sensor)))
+      : [];
     const layout = {
       ...axes,
       shapes: [

@@ -75,10 +75,16 @@ export function createRangeShapes(rows, pending) {
   });
 }
 
-export function createLimitShapes(limits) {
-  return Object.entries(limits).filter(([, { value }]) => value !== null).map((
-    [name, { value, severity }],
-  ) => ({
+// `traces` share the limits' axis. A limit can be at the plot's edge, which would clip its label,
+// so each label is on the side of its line that faces the middle of the axis.
+export function createLimitShapes(limits, traces) {
+  const entries = Object.entries(limits).filter(([, { value }]) => value !== null);
+  const values = [entries.map(([, { value }]) => value), ...traces.map(({ y }) => y)]
+    .flat().filter(Number.isFinite);
+  const [minimum, maximum] = [Math.min, Math.max].map((select) =>
+    values.reduce((first, second) => select(first, second), values[0])
+  );
+  return entries.map(([name, { value, severity }]) => ({
     type: "line",
     xref: "paper",
     x0: 0,
@@ -86,6 +92,11 @@ export function createLimitShapes(limits) {
     y0: value,
     y1: value,
     line: { color: getSeverityColor(severity), width: 1.2, dash: "dash" },
-    label: { text: `${LIMIT_LABELS[name]} ${value}`, textposition: "start", font: { size: 11 } },
+    label: {
+      text: `${LIMIT_LABELS[name]} ${value}`,
+      textposition: "start",
+      yanchor: 2 * value > minimum + maximum ? "top" : "bottom",
+      font: { size: 11 },
+    },
   }));
 }

@@ -17,6 +17,7 @@ import {
 } from "../sensor-list.js";
 import { createSeriesPlot } from "../series-plot.js";
 import { formatTime } from "../time.js";
+import { getLinkTime } from "../time-plot.js";
 
 function createTiles(sensor) {
   const { latest, position } = sensor;
@@ -55,7 +56,8 @@ export function createSensorView(id) {
   const alarmList = createAlarmList(10);
   const ruleList = createSensorRuleList(id);
   const log = createAlarmLog(10);
-  const notes = createAnnotationList(selectors, plot.getRange);
+  let linkTime = 0;
+  const notes = createAnnotationList(selectors, plot.getRange, () => linkTime);
   const register = createRegister(id);
   const panels = [plot, alarmList, driftPlot, ruleList, notes, register, log].map(({ element }) =>
     element
@@ -72,6 +74,7 @@ export function createSensorView(id) {
         notes.loadAnnotations(),
         register.loadInstallations(),
       ]);
+      linkTime = sensor.latest.timestamp == null ? 0 : getLinkTime(sensor);
 
       patchChildren(
         caption,

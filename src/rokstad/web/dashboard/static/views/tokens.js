@@ -46,22 +46,20 @@ async function openTokenForm(dams) {
       ),
     ),
   ];
-  let token = {};
-  const isCreated = await openDialog("New token", fields, "Create", async (form) => {
+  await openDialog("New token", fields, "Create", async (form) => {
     const data = new FormData(form);
-    token = await postResource("tokens", {
+    const token = await postResource("tokens", {
       name: data.get("name"),
       role: data.get("role"),
       expires_at: readTime(form, "expires_at"),
       dams: data.has("dams") ? data.getAll("dams") : null,
     });
+    requestRefresh();
+    const secret = createTextField("Secret, shown only now", "secret", token.token, {
+      readOnly: true,
+    });
+    openNotice(`Token ${token.name}`, secret);
   });
-  if (!isCreated) return;
-  requestRefresh();
-  const secret = createTextField("Secret, shown only now", "secret", token.token, {
-    readOnly: true,
-  });
-  await openNotice(`Token ${token.name}`, secret);
 }
 
 function confirmRevocation({ name }) {
