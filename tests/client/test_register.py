@@ -88,6 +88,29 @@ def test_edit_is_logged_and_survives_a_restart(cluster, client, run_command):
     assert client.read_readings(sensor="weir", step=3600)["invalid_count"].to_pylist() == [0]
 
 
+def test_edit_reaches_queries_and_alarms_without_a_new_ownership(cluster, client, run_command):
+    def list_alarms():
+        alarms = client.send_request("GET", "/api/v1/alarms", {"sensor": "weir"}).json()["alarms"]
+        return [each for each in alarms if each["is_active"] and each["rule"] == "flood"]
+
+    def count_ownerships():
+        return cluster.get_log_path("node-00").read_text().count("ownership_started")
+
+    rule = {"type": "limit", "name": "flood", "sensor": "weir", "high": 90}
+    run_command("instrument", "edit", "weir", "--valid-max=49")
+    client.send_request("POST", "/api/v1/alarms/rules", json=rule)
+    ownership_count = count_ownerships()
+    assert client.get_latest(sensor="weir")["is_invalid"].to_pylist() == [True]
+    assert list_alarms() == []
+    options = "--unit=m3/s", "--valid-max=", "--description=toe", "--attribute=cable=7"
+    run_command("instrument", "edit", "weir", *options)
+    assert client.get_latest(sensor="weir")["is_invalid"].to_pylist() == [False]
+    # A changed rule is applied to the newest reading, which is valid now.
+    client.send_request("POST", "/api/v1/alarms/rules", json=rule | {"high": 91})
+    assert [each["unit"] for each in cluster.wait_until(list_alarms, 30)] == ["m3/s"]
+    assert count_ownerships() == ownership_count > 0
+
+
 def test_flag_affects_aggregates_and_exports_until_it_is_undone(client, run_command, tmp_path):
     flag_id = run_command("annotation", "flag", "=løs", "--sensor=joint", *format_range(10, 200))
     run_command("annotation", "note", "flood", "--dam=dam-y", *format_range(9, 11))

@@ -105,15 +105,21 @@ def test_inventory_change_restarts_no_other_collector(start_counts, observed_blo
         assert {link for link, _, _ in observed_blocks} == {LINK, SIBLING}
 
 
-def test_edited_description_restarts_no_collector(start_counts):
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("description", "crest"), ("unit", "mm"), ("valid_min", -1.0), ("valid_max", 1.0)],
+)
+def test_edit_restarts_no_epoch_and_no_collector(start_counts, name, value):
     with run_cluster(node_count=3, replica_count=3, link_count=2, sample_count=40) as cluster:
         collect_both_links_on_one_node(cluster, start_counts)
-        fields = SensorFields(description="crest")
+        owned, fields = cluster.get_owned_link(), SensorFields(**{name: value})
         cluster.coordinator.submit_edit(
             "A", lambda base: edit_sensors(base, [f"{LINK}/0"], fields, Author("admin", 0))
         )
         cluster.run_for(5)
-        assert cluster.get_owned_link().sensors[0].description == "crest"
+        assert cluster.get_owned_link() is owned
+        assert getattr(owned.sensors[0], name) == value
+        assert cluster.nodes["A"].sources[LINK].sensors == owned.sensors
         assert not start_counts
 
 

@@ -2,6 +2,8 @@
 
 import pytest
 
+from rokstad.configuration.register import Author, SensorFields
+from rokstad.configuration.sensor_changes import edit_sensors
 from rokstad.formats.scenario import RadioOutage
 from rokstad.protocol.ranges import find_gaps
 from rokstad.series.stored import StoredSeries
@@ -154,6 +156,17 @@ def test_streams_wait_for_a_dead_edge_until_it_returns_or_is_abandoned(start_clu
     for each in series:
         assert each.plan_span(START_SECOND, START_SECOND + 600).lost == each.list_excluded()
         assert not each.list_recoveries()
+
+
+def test_edit_reaches_the_edge_without_a_new_epoch(start_cluster):
+    cluster = start_cluster()
+    owned, fields = cluster.get_owned_link(), SensorFields(unit="mm")
+    cluster.coordinator.submit_edit(
+        "A", lambda base: edit_sensors(base, [f"{LINK}/0"], fields, Author("admin", 0))
+    )
+    cluster.run_for(5)
+    assert cluster.get_owned_link() is owned
+    assert cluster.edge.host.links[LINK].state.saved.sensors[0].unit == "mm"
 
 
 def test_what_a_live_edge_lacks_becomes_lost(start_cluster):

@@ -97,6 +97,14 @@ def test_alarms_and_status_survive_a_restart(run):
     assert departure["residual"] == pytest.approx(SLOPE * (DURATION - ONSET), abs=1.5)
 
 
+def test_edit_reaches_drift_and_ends_no_alarm(run):
+    options = "--cluster", run.cluster.directory, "--unit=l/min", "--description=toe"
+    run_command("instrument", "edit", "a0", *options)
+    run.cluster.wait_until(lambda: "l/min" in str(run.get_json("alarms", sensor="a0")))
+    assert run.get_json("drift/series", sensor="a0")["unit"] == "l/min"
+    assert run.get_active_alarms() == ALARMS
+
+
 @pytest.mark.parametrize(
     ("method", "path", "arguments", "message"),
     [

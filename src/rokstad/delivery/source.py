@@ -50,8 +50,7 @@ class LinkSource:
     """
 
     def __init__(self, summary: LinkSummary, sensors: Sequence[SensorInfo]) -> None:
-        self.sensors = sensors
-        self.unsealed = list(filter(needs_seal, sensors))
+        self.set_edited_sensors(sensors)
         self.revision = get_revision(sensors)
         # The newest generation of the configuration that is known to have `sensors`.
         self._generation = 0
@@ -76,6 +75,11 @@ class LinkSource:
         # The addresses that may have readings in lost ranges, which no revision has yet.
         self.unchecked_addresses: set[int] = set()
         self.scan_summary()
+
+    def set_edited_sensors(self, sensors: Sequence[SensorInfo]) -> None:
+        """Take `sensors`, whose boundaries, seals and revisions must be the previous ones."""
+        self.sensors = sensors
+        self.unsealed = list(filter(needs_seal, sensors))
 
     def scan_summary(self) -> None:
         """Take a change of the summary for which there are no records, such as a repair."""

@@ -15,7 +15,13 @@ from rokstad.context.node_context import NodeContext
 from rokstad.errors import UnavailableError
 from rokstad.net.outbound import compute_retry_delay
 from rokstad.ownership.data_plane_service import DataPlaneService
-from rokstad.ownership.events import LinkEvent, OwnedLink, OwnershipEnded, OwnershipStarted
+from rokstad.ownership.events import (
+    LinkEvent,
+    OwnedLink,
+    OwnershipEnded,
+    OwnershipStarted,
+    SensorsEdited,
+)
 from rokstad.ownership.link_tasks import (
     LinkTasks,
     require_ownership,
@@ -293,7 +299,10 @@ class LinkEvaluators(Generic[_Evaluator]):
         elif isinstance(event, OwnershipEnded):
             self.workers.pop(event.link, None)
         elif worker := self.workers.get(event.link):
-            worker.feed.add_records(event.records)
+            if isinstance(event, SensorsEdited):
+                worker.feed.wakeup.set()
+            else:
+                worker.feed.add_records(event.records)
 
 
 def _count_readings(ranges: Iterable[SensorRange]) -> int:

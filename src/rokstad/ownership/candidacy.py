@@ -13,7 +13,7 @@ from rokstad.ownership.collector_driver import CollectorDriver
 from rokstad.ownership.events import ResignationReason, ResignationRequested
 from rokstad.ownership.owner import Owner
 from rokstad.ownership.runtime import ShardContext
-from rokstad.ownership.side_information import SideInformation, remove_editable_fields
+from rokstad.ownership.side_information import SideInformation, remove_editable_fields, remove_edits
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.replication import messages
@@ -65,9 +65,13 @@ class Candidacy:
         return self.owner if self.owner and self.owner.publisher.is_started else None
 
     def apply_config(self, config: LinkConfig) -> None:
-        """Begin a new epoch if `config` differs. An edit of the register keeps the collector."""
+        """Follow `config`. An instrument's edit keeps the epoch, and a seal keeps the collector."""
         previous, self._config = self._config, config
         if config == previous:
+            return
+        if _remove_edits(config) == _remove_edits(previous):
+            if self.owner:
+                self.owner.publisher.set_sensors(config.sensors)
             return
         self.renew_epoch()
         if _remove_editable_fields(config) != _remove_editable_fields(previous):
@@ -207,6 +211,10 @@ class Candidacy:
     def _request_resignation(self, reason: ResignationReason) -> None:
         self._claim_time = self._healthy_time = self._clock.now
         self._context.runtime.events.append(ResignationRequested(self._context.link, reason))
+
+
+def _remove_edits(config: LinkConfig) -> LinkConfig:
+    return replace(config, sensors=remove_edits(config.sensors))
 
 
 def _remove_editable_fields(config: LinkConfig) -> LinkConfig:

@@ -20,6 +20,7 @@ from rokstad.ownership.events import OwnedLink
 from rokstad.ownership.remote_collector import RemoteCollector
 from rokstad.ownership.spool_chunks import Chunk
 from rokstad.ownership.upload_replay import create_replay_start
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.ranges import add_range, add_ranges
 from rokstad.protocol.records import (
@@ -80,7 +81,7 @@ class Subscription:
     report_time: float
     sequence: int = 0
     # A snapshot is sent whenever this changes.
-    snapshot_key: tuple[int, bool, bool] | None = None
+    snapshot_key: tuple[int, bool, bool, Sequence[SensorInfo]] | None = None
 
 
 def compute_key_id(master_key: bytes) -> bytes:
@@ -151,7 +152,8 @@ class EdgeIntake:
         subscription.report_time = node.get_time()
         if report.status.is_drained and report.owner_second is not None:
             node.record_drained_spool(link, report.owner_second)
-        key, snapshot = (report.subscription, owned.has_read_quorum, report.status.is_drained), None
+        key = report.subscription, owned.has_read_quorum, report.status.is_drained, owned.sensors
+        snapshot = None
         if key != subscription.snapshot_key:
             subscription.snapshot_key, config = key, node.build_link_config(link)
             snapshot = messages.Snapshot(

@@ -29,7 +29,7 @@ class OwnedLink:
     # Link time and the collector are None until the gateway's first tick.
     second: int | None = None
     collector: RemoteCollector | None = None
-    # The inventory with which the link is collected. A change of it begins a new epoch.
+    # The inventory with which the link is collected. Only `SensorsEdited` changes it in an epoch.
     sensors: Sequence[SensorInfo] = ()
     gateways: GatewaySelector = field(default_factory=GatewaySelector)
     # Each sensor's critical limits, by address. None while the alarm rules are unknown.
@@ -82,6 +82,14 @@ class RecordsCommitted:
 
 
 @dataclass(frozen=True, slots=True)
+class SensorsEdited:
+    """A unit, description, valid range or attribute of `OwnedLink.sensors` has changed."""
+
+    link: str
+    sensors: Sequence[SensorInfo]
+
+
+@dataclass(frozen=True, slots=True)
 class ResignationRequested:
     """Another replica would be a better owner."""
 
@@ -97,5 +105,5 @@ class CollectorFailed:
     failure: Failure
 
 
-LinkEvent = OwnershipStarted | OwnershipEnded | RecordsCommitted
+LinkEvent = OwnershipStarted | OwnershipEnded | RecordsCommitted | SensorsEdited
 Event = LinkEvent | ResignationRequested | ChangeReady | CollectorFailed

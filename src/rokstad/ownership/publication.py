@@ -5,7 +5,13 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from rokstad.ownership.events import OwnedLink, OwnershipEnded, OwnershipStarted, RecordsCommitted
+from rokstad.ownership.events import (
+    OwnedLink,
+    OwnershipEnded,
+    OwnershipStarted,
+    RecordsCommitted,
+    SensorsEdited,
+)
 from rokstad.ownership.remote_collector import RemoteCollector
 from rokstad.ownership.runtime import ShardContext
 from rokstad.protocol.inventory import SensorInfo
@@ -88,6 +94,8 @@ class Publisher:
     def set_sensors(self, sensors: Sequence[SensorInfo]) -> None:
         """Publish the inventory with which this epoch collects."""
         self.owned.sensors = sensors
+        if self.is_started:
+            self._context.runtime.events.append(SensorsEdited(self._context.link, sensors))
 
     def set_collector(self, collector: RemoteCollector) -> None:
         self.owned.collector = collector

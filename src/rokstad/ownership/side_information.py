@@ -22,15 +22,25 @@ from rokstad.storage.batches import PackedRecord, unpack_blocks
 _EXCLUSIVE_LOAD_SECONDS = 0.5
 
 
+def remove_edits(sensors: Sequence[SensorInfo]) -> tuple[SensorInfo, ...]:
+    """Return `sensors` without what `instrument edit` changes, on which no epoch depends."""
+    return tuple(
+        replace(
+            each, unit="", description="", valid_min=None, valid_max=None, attributes=(),
+            changes=tuple(change for change in each.changes if change.action != "edited"),
+        )
+        for each in sensors
+    )  # fmt: skip
+
+
 def remove_editable_fields(sensors: Sequence[SensorInfo]) -> tuple[SensorInfo, ...]:
     """Return `sensors` without the log, seals and editable fields, which no collector reads."""
     return tuple(
         replace(
-            each, unit="", description="", valid_min=None, valid_max=None, attributes=(),
-            changes=(), is_start_unsealed=False, is_end_unsealed=False, sealed_gaps=None,
+            each, changes=(), is_start_unsealed=False, is_end_unsealed=False, sealed_gaps=None,
             recovered_ranges=(), corrections=(),
         )
-        for each in sensors
+        for each in remove_edits(sensors)
     )  # fmt: skip
 
 

@@ -227,6 +227,8 @@ class SimulatedNode(Process):
                 self.sources[event.link] = LinkSource(event.owned.summary, event.owned.sensors)
             case events.OwnershipEnded():
                 del self.sources[event.link]
+            case events.SensorsEdited():
+                self.sources[event.link].set_edited_sensors(event.sensors)
             case events.RecordsCommitted(records=[]):
                 self.sources[event.link].scan_summary()
             case events.RecordsCommitted():

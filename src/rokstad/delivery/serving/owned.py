@@ -18,6 +18,7 @@ from rokstad.ownership.events import (
     OwnershipEnded,
     OwnershipStarted,
     RecordsCommitted,
+    SensorsEdited,
 )
 
 # How long a query waits for a silent sensor to report its first sample, in units of max_age.
@@ -114,6 +115,8 @@ class ServedLinks:
                     source.note_records(event.records)
                 else:
                     source.scan_summary()
+            case SensorsEdited() if event.link in self.links:
+                self.links[event.link].source.set_edited_sensors(event.sensors)
             case OwnershipStarted():
                 source = LinkSource(event.owned.summary, event.owned.sensors)
                 self.links[event.link] = ServedLink(event.owned, source, LatestSamples(source))
