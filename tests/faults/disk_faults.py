@@ -59,15 +59,27 @@ def restart_cluster_with_full_disks(cluster: Cluster, rng: random.Random) -> Non
 
 
 def cut_cluster_power(cluster: Cluster, rng: random.Random) -> None:
-    """Cut all power during a sync, and damage two of the three disks with the newest writes."""
-    nodes = shuffle_nodes(cluster, rng)
-    write_to_bare_majority(cluster, nodes)
-    _set_disk_flag(cluster, [nodes[2]], disk.STALLED_FLAG)
-    with audit_fault(cluster, "cut_cluster_power", rng.choice(NODES)):
-        cluster.cut_power(NODES)
-        for node, kind in zip(nodes[:2], rng.sample(DAMAGE_KINDS, 2), strict=True):
-            damage_disk(cluster, rng, node, kind)
-        cluster.start_nodes(NODES)
+    """Cut all power during a sync, and damage two of the three disks with the newest writes.
+
+    A corrupt disk can keep those writes, and so hide a premature confirmation by the third. The
+    cut is then repeated with two disks that lose them.
+    """
+    nodes, reader = shuffle_nodes(cluster, rng), rng.choice(NODES)
+
+    def cut_power(kinds: list[str]) -> None:
+        write_to_bare_majority(cluster, nodes)
+        _set_disk_flag(cluster, [nodes[2]], disk.STALLED_FLAG)
+        with audit_fault(cluster, "cut_cluster_power", reader):
+            cluster.cut_power(NODES)
+            for node, kind in zip(nodes[:2], kinds, strict=True):
+                damage_disk(cluster, rng, node, kind)
+            cluster.start_nodes(NODES)
+
+    cut_power(kinds := rng.sample(DAMAGE_KINDS, 2))
+    if "corrupt" in kinds:
+        cluster.network.heal_routes()
+        cluster.wait_for_recovery()
+        cut_power(["old", "empty"])
 
 
 def stall_and_fill_disks(cluster: Cluster, rng: random.Random) -> None:
