@@ -20,7 +20,7 @@ from rokstad.configuration.model import Incarnation
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.connection import Connection, Frame, FrameKind, Hello
 from rokstad.net.credentials import Credentials
-from rokstad.net.session import read_addresses
+from rokstad.net.session import ClusterSession, read_addresses
 from rokstad.net.transport import PeerKind, Transport
 from rokstad.protocol.inventory import SensorInfo
 
@@ -105,6 +105,31 @@ def test_node_at_another_nodes_address_is_refused(directory):
 
     with pytest.raises(UnavailableError, match="unreachable"):
         uvloop.run(exchange())
+
+
+def test_node_of_another_version_is_named_and_gets_no_frame(directory):
+    async def exchange() -> None:
+        received = asyncio.Queue()
+
+        async def read_connection(reader, writer):
+            with contextlib.suppress(ConnectionError), contextlib.closing(writer):
+                if data := await reader.read():
+                    received.put_nowait(data)
+
+        credentials = Credentials(directory / "node-00")
+        context = credentials.create_context(is_server=True, protocols=["rokstad/4"])
+        port = read_addresses(directory / "admin")["node-00"].transport_port
+        async with (
+            await asyncio.start_server(read_connection, "127.0.0.1", port, ssl=context),
+            contextlib.aclosing(
+                ClusterSession(directory, PeerKind.ADMIN, timeout_seconds=1)
+            ) as session,
+        ):
+            with pytest.raises(UnavailableError, match=r"node-00 runs an incompatible .*rokstad/4"):
+                await session.fetch_configuration()
+        assert received.empty()
+
+    uvloop.run(exchange())
 
 
 def test_gateway_gets_replies_in_order_and_learns_of_a_disconnection(directory):

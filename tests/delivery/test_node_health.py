@@ -32,7 +32,7 @@ def test_verdict_follows_the_reports(reports, is_healthy, last_problem):
     view.is_healthy = view.links[0].is_available = True
     for node in view.nodes:
         node.is_reachable = True
-    add_health(view, CONFIGURATION, dict(zip(CONFIGURATION.nodes, reports, strict=False)))
+    add_health(view, CONFIGURATION, dict(zip(CONFIGURATION.nodes, reports, strict=False)), {})
     assert (view.is_healthy, [None, *view.problems][-1]) == (is_healthy, last_problem)
 
 

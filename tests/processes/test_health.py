@@ -64,6 +64,23 @@ def test_node_never_answers_without_a_change_that_it_has_missed(cluster):
         assert {each.text for each in annotations} == {"iced"}
 
 
+@pytest.mark.parametrize("protocol", ["rokstad/4", "rokstad/30"])
+def test_status_names_an_incompatible_version(cluster, protocol):
+    program = (
+        f"from rokstad.net import transport; transport._PROTOCOL = {protocol!r}; "
+        "from rokstad.cli.main import app; app()"
+    )
+    cluster.stop_nodes("node-02")
+    command = [sys.executable, "-c", program, "node", str(cluster.directory / "node-02")]
+    with cluster.get_log_path("node-02").open("ab") as output:
+        cluster.processes["node-02"] = start_process(command, output=output, has_own_group=True)
+    wait_for_status(cluster, f"node-02 runs an incompatible version (transport {protocol},")
+    cluster.stop_nodes("node-02")
+    wait_for_status(cluster, "node-02 does not respond")
+    cluster.start_nodes("node-02")
+    assert "incompatible" not in wait_for_status(cluster, "Healthy").stdout
+
+
 def test_revocation_is_incomplete_until_every_node_has_stored_it(cluster):
     assert version("rokstad") in wait_for_status(cluster, "Healthy").stdout
     secret = invoke_command(cluster, "token create kari").stdout.strip()

@@ -47,11 +47,13 @@ def add_health(
     view: ClusterView,
     configuration: Configuration,
     reports: Mapping[str, NodeHealth],
+    version_mismatches: Mapping[str, str],
     *,
     is_limited: bool = False,
 ) -> None:
     """Complete `view` with the `reports` of the nodes that answered.
 
+    `version_mismatches` are those of `Transport`.
     `is_limited` omits the problems that a token which is limited to some dams must not see.
     """
     for node in view.nodes:
@@ -62,7 +64,8 @@ def add_health(
                     node.failing_components.append(component)
                     view.problems.append(f"{node.name} {text}.")
         if not (report and node.is_reachable):
-            view.problems.append(f"{node.name} does not respond.")
+            reason = version_mismatches.get(node.name, "does not respond")
+            view.problems.append(f"{node.name} {reason}.")
         if node.is_reachable and (report is None or report.is_joining):
             # A failover needs a quorum of etcd too, so recovered replicas are not sufficient.
             node.is_joining, node.recovering_links = True, list(node.replica_links)

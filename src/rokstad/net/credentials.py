@@ -3,7 +3,7 @@
 import contextlib
 import hashlib
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -35,13 +35,13 @@ class Credentials:
         """The private key and the certificate, in one file so that they change atomically."""
         return self.directory / IDENTITY_FILE
 
-    def create_context(self, *, is_server: bool, protocol: str | None = None) -> ssl.SSLContext:
+    def create_context(self, *, is_server: bool, protocols: Sequence[str] = ()) -> ssl.SSLContext:
         """Return a mutual TLS context that follows the files.
 
-        A server also trusts the client authority. An ALPN `protocol` implies TLS 1.3.
+        A server also trusts the client authority. ALPN `protocols` imply TLS 1.3.
         """
         paths = [self.identity_file, *self._list_authority_files(is_server)]
-        return self._follow_files(lambda: self._load_context(is_server, protocol), paths)
+        return self._follow_files(lambda: self._load_context(is_server, protocols), paths)
 
     def create_api_context(self) -> ssl.SSLContext:
         """Return a server context that follows the identity and asks for no client certificate."""
@@ -55,7 +55,7 @@ class Credentials:
 
     def read_authorities(self) -> set[bytes]:
         """Return a node's trusted certificates. Raise `OSError` unless all its TLS files load."""
-        return set(self._load_context(True, None).get_ca_certs(binary_form=True))
+        return set(self._load_context(True, ()).get_ca_certs(binary_form=True))
 
     def compute_digest(self) -> bytes:
         """Return a digest of those of a node's TLS files that are readable."""
@@ -68,15 +68,15 @@ class Credentials:
     def _list_authority_files(self, is_server: bool) -> list[Path]:
         return [self.ca_file, self.client_ca_file] if is_server else [self.ca_file]
 
-    def _load_context(self, is_server: bool, protocol: str | None) -> ssl.SSLContext:
+    def _load_context(self, is_server: bool, protocols: Sequence[str]) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
         context.verify_mode = ssl.CERT_REQUIRED
         context.load_cert_chain(self.identity_file)
         for path in self._list_authority_files(is_server):
             context.load_verify_locations(path)
-        if protocol is not None:
+        if protocols:
             context.minimum_version = ssl.TLSVersion.TLSv1_3
-            context.set_alpn_protocols([protocol])
+            context.set_alpn_protocols(protocols)
         return context
 
     def _follow_files(

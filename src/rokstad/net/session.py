@@ -154,6 +154,9 @@ class ClusterSession:
             with suppress(InvalidInputError):
                 self.nodes = requested | read_addresses(self._directory)
                 self.transport.set_nodes(self.nodes)
+        if mismatches := self.transport.version_mismatches:
+            reasons = "; ".join(f"{name} {text}" for name, text in sorted(mismatches.items()))
+            raise UnavailableError(f"no majority of the nodes gave a configuration: {reasons}")
         raise UnavailableError(
             f"{len(copies) or 'none'} of the {len(self.nodes)} nodes gave a configuration; "
             "a majority must be reachable (if it is gone for good, run `rokstad cluster recover`)"

@@ -34,6 +34,8 @@ RequestHandler = Callable[[str, bytes], Awaitable[bytes]]
 NODE_DOMAIN = "node.rokstad.internal"
 # The version of the wire format, negotiated by ALPN.
 _PROTOCOL = "rokstad/5"
+# A server selects only its own version. A client offers all, to learn that of a mismatched node.
+_OFFERED_PROTOCOLS = [f"rokstad/{version}" for version in range(1, 33)]
 _CONNECT_TIMEOUT_SECONDS = 3.0
 _RECONNECT_DELAY_SECONDS = 0.2
 # A connection's further requests are refused while the handlers of this many are running.
@@ -79,6 +81,8 @@ class Transport:
         self.name = name
         # The monotonic start time of the latest connection attempt that each node's host refused.
         self.refusal_times: dict[str, float] = {}
+        # By node whose latest connection attempt found another version: a sentence without subject.
+        self.version_mismatches: dict[str, str] = {}
         # The names whose certificates are refused, also on open connections.
         self.removed_nodes: Collection[str] = ()
         # Whether those nodes are told of their removal, which makes them exit.
@@ -92,7 +96,9 @@ class Transport:
         self.unfenced_channels: set[str] = set()
         self._credentials = credentials
         self._nodes = nodes
-        self._client_context = credentials.create_context(is_server=False, protocol=_PROTOCOL)
+        self._client_context = credentials.create_context(
+            is_server=False, protocols=_OFFERED_PROTOCOLS
+        )
         self._message_handlers: dict[str, MessageHandler] = {}
         self._request_handlers: dict[str, RequestHandler] = {}
         self._senders: dict[tuple[FrameKind, str], Collection[PeerKind]] = {}
@@ -149,7 +155,7 @@ class Transport:
             lambda: self._create_connection(""),
             host,
             port,
-            ssl=self._credentials.create_context(is_server=True, protocol=_PROTOCOL),
+            ssl=self._credentials.create_context(is_server=True, protocols=[_PROTOCOL]),
             ssl_handshake_timeout=10,
             backlog=1024,
         )
@@ -204,7 +210,7 @@ class Transport:
         except TimeoutError:
             raise UnavailableError(f"{peer} did not respond in {timeout_seconds:g} s") from None
         if response is None:
-            raise UnavailableError(f"{peer} is unreachable")
+            raise UnavailableError(f"{peer} {self.version_mismatches.get(peer, 'is unreachable')}")
         if response.kind is FrameKind.RESPONSE:
             return response.payload
         self.is_removed |= response.kind is FrameKind.REMOVED
@@ -275,6 +281,9 @@ class Transport:
                     server_hostname=format_node_host(node.name),
                 )
         except OSError as error:
+            # A mismatched connection is closed by `_handle_open`, which has recorded the reason.
+            if not connection.is_closed:
+                self.version_mismatches.pop(node.name, None)
             if isinstance(error, ConnectionRefusedError):
                 self.refusal_times[node.name] = started
             elif isinstance(error, ssl.SSLError):
@@ -282,10 +291,17 @@ class Transport:
             connection.close()
 
     def _handle_open(self, connection: Connection, stream: asyncio.Transport) -> None:
-        if stream.get_extra_info("ssl_object").selected_alpn_protocol() != _PROTOCOL:
-            _logger.warning("unsupported_protocol", expected=_PROTOCOL)
+        protocol = stream.get_extra_info("ssl_object").selected_alpn_protocol()
+        if protocol != _PROTOCOL:
+            _logger.warning("unsupported_protocol", expected=_PROTOCOL, actual=protocol)
+            if connection.peer:
+                self.version_mismatches[connection.peer] = (
+                    f"runs an incompatible version (transport {protocol or 'unknown'}, "
+                    f"expected {_PROTOCOL})"
+                )
             connection.close()
             return
+        self.version_mismatches.pop(connection.peer, None)
         self._connections.add(connection)
         self._send_hello(connection)
         if not connection.peer:

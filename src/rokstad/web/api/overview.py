@@ -116,7 +116,8 @@ def create_overview_router(
         view, reports = await asyncio.gather(
             _gather_cluster(context, delivery, scope), health_request
         )
-        add_health(view, context.configuration, reports, is_limited=bool(scope.dams))
+        mismatches = context.transport.version_mismatches
+        add_health(view, context.configuration, reports, mismatches, is_limited=bool(scope.dams))
         return encode_json_response(view)
 
     return router
