@@ -101,6 +101,7 @@ def run_trial(old_source: Path, directory: Path, stages: list[str]) -> int:
             upgrade_cluster(site, checker, is_first_release=old["is_first_release"])
             checker.check_readings(site, may_be_copy="fill" not in stages)
             checker.check_streams(site, messages)
+            checker.check_old_client(site, old_source)
             checker.check_names(site)
             checker.check_alarms(site, webhook.get_events())
             checker.check_drift_alarms(site)

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 from datetime import datetime
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -116,6 +117,17 @@ class Checker:
             self.check_equal(f"the {name} has every row in order", differences, [])
         first_second = min(parse_time("start", message["start"]) for _, message in messages)
         self.check_equal("the MQTT feed resumes", first_second > workload.START, True)
+
+    def check_old_client(self, site: Site, old_source: Path) -> None:
+        """Check that the old Python client reads from the upgraded nodes what the new one does."""
+        names = ["stream", "sensors", "latest", "gaps"]
+        # `read_readings` of 0.1.0 refuses the columns that a51c5a4 added, as the changelog says.
+        if not self._old["is_first_release"]:
+            names += ["readings", "aggregates"]
+        actual = Site(site.directory, old_source).run_client_program(workload.NEW_DURATION, names)
+        for name, rows in site.run_client_program(workload.NEW_DURATION, names).items():
+            assert rows, f"the new client has read no {name}"
+            self.check_equal(f"the old client's {name}", actual[name], rows)
 
     def check_names(self, site: Site) -> None:
         names, new = self._old["names"], take_snapshot(site)

@@ -1,8 +1,10 @@
 """The files and processes of a small installation, which either release can run."""
 
+import json
 import os
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -48,6 +50,14 @@ class Site:
         )
         assert result.returncode == expected_status, (arguments, result.stdout.decode())
         return result.stdout.decode()
+
+    def run_client_program(self, row_count: int, names: list[str]) -> dict[str, list]:
+        """Return what the Python client of `source_directory` reads from the cluster."""
+        # With -P, the program's directory is not on sys.path, where this module would hide `site`.
+        path = Path(__file__).with_name("client_program.py")
+        command = sys.executable, "-P", path, str(row_count), *names
+        options = self._build_options() | {"stderr": None}
+        return json.loads(subprocess.check_output(command, timeout=TIMEOUT_SECONDS, **options))
 
     def start_process(self, name: str, *arguments: object, input_path=Path(os.devnull)) -> None:
         options = self._build_options()
