@@ -3,7 +3,7 @@
 ## Problem
 
 A link yields about five blocks per second, and each tick had its own frames and often its own
-fsync on five nodes. In real time, a node at `5d861fb` spent as much on those as on decoding, and
+fsync on five nodes. In real time, a node at `5d861fb` spent nearly as much around those as on decoding, and
 wrote 120 to 146 bytes per reading, by `write_bytes` of its processes. The counters of whole disks,
 on separate machines, had shown 270. That method was not repeated.
 
@@ -19,7 +19,7 @@ on separate machines, had shown 270. That method was not repeated.
 - **Rate commands share the batch.** The plan was to send them at once. But 17% of a steady link's
   ticks have one, and 56% in the third and fourth minute. A collector learns of a commit only with
   its next tick, so a batch delays no command; `test_batch_delays_no_rate_command` checks that.
-  If the gateway's path, the worker and the commit take over 0.6 s together, one can slip by a tick.
+  If the worker and the commit itself take over 0.6 s together, one can slip by a tick.
 - **SQLite stays.** A transaction costs about 300 µs and four pages, and an entry 8 µs. The entries
   are 2.5 bytes per reading and replica: 1.5 of blocks, and 0.5 each of rates and alarm checkpoints.
   So the limit is 12.6, not 8, and the WAL with its checkpoint doubles it. An append-only file would
@@ -62,6 +62,26 @@ can be compared, and earlier windows have more rate records.
 | Batches, with rate commands sent at once | 150 to 240 s | 18.2 | 57 | 124 |
 | Rate commands and routine alarm checkpoints in the batch | 270 to 330 s | 2.6 | 22 | 47 |
 | And drift checkpoints | 250 to 300 s | 1.8 | 21 | 46 |
+
+### With consumers and alarms
+
+`benchmarks.fleet.load --fsk --sensors 10000 --nodes 5 --seed 3803 --seconds 320 --warm-up 240
+--crossings 100 250 315`, side by side, once, at a load of 70 to 100. The later commit has other
+changes too, also of the collector. No reading was wrong or missing.
+
+| | `5d861fb` | About `447172e` |
+|---|---|---|
+| Critical reading to webhook: median, largest, s | 1.42, 20.5 | 1.49, 7.6 |
+| p99 age of the median and the worst link, s | 57.6, 69.1 | 57.8, **79.4** |
+| Late links of 46; largest age, s | 6; 95 | **11; 235** |
+| Query: median, p99, ms | 49, 1,228 | 50, 925 |
+| Cores | 0.94 | 0.97 |
+| Bytes written per reading | Not reported | **271** |
+
+The worse tail of the ages was not traced. Nor were the bytes. The run had 900 alarm events, each of
+whose commits syncs a whole checkpoint and then a chunk, at once and on every replica. If that is the
+cause, one write for both, and a wait for events that are not critical, should come first.
+A run with 60,000 sensors and 100 consumers passed its time limit, and gave no figures.
 
 ## Saturated
 
