@@ -37,5 +37,15 @@ For the first row, the gateway could have kept the generation on its disk instea
 
 The other deleted tests belong to redating, forks, probes of webhooks, shelves of outages and the importer's guesses, which are gone. They were judged by their names, and 16 by their bodies. The only new xfail, in `processes/test_restore.py`, is a new case.
 
+The changes up to `f73c66a` were reviewed too. `cluster/test_workers.py`, `processes/test_health.py`, the simulated node and `benchmarks/upgrade/` only gained cases and checks.
+
+## Injected defects
+A diff does not show whether a fault still reaches its target, so each of the nine defects was injected with seed 1, at load averages of 35 to 150 on 32 cores. Six were detected by their checker.
+
+| Defect | Why it was missed | Now |
+|---|---|---|
+| `ack-before-fsync`, `skipped-fsync` | `cut_cluster_power` damages two of three disks. This seed corrupts one, which evidently kept most or all of the newest writes. Other checkers did report `skipped-fsync`. | The cut is repeated with an old and an empty disk: 796 and 4,177 violations of durability. Without a defect, it passes, with `damage_disks` and `restore_backups` after it. |
+| `early-replica-change` | Both sides of the partition have owners, but neither answers a query. One lacks a recovered majority, and the other cannot confirm its configuration, which `ce3ad2c` began to require. `5d861fb` misses it too. | Open. Three cases of `cluster/test_superseded_replica_sets.py` fail with it. The fault run would need an audit of what the stale side acknowledged, after a further loss of disks. |
+
 ## Behaviour that got worse
 - While a rollback hides a seal, all streams and queries of the link wait. In `5d861fb` only the seconds after that end did (`test_only_the_seconds_after_a_hidden_end_wait_for_the_recovery`). [410](410-sealed-register.md) chose that.
