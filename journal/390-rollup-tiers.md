@@ -57,7 +57,10 @@ On a loaded machine, in CPU time of one thread.
 | The same | A dam's year by day in Oslo | 2.6 s | 2.2 s |
 | Steps of 200,000 rows instead of 64,000, with the next page built ahead | The same, wall time on a node | 3.5 s | 2.3 s |
 
-`docs/queries.md` has the times on an idle machine.
+`docs/queries.md` has the times on an idle machine. There, the second and the last change together did not help a
+dam's year in UTC: 0.86 to 0.94 s before (once 1.29), and 0.92 to 0.99 s after, on another VM. Oslo fell from 2.9 to
+2.4 s. A node spends 1.25 s of CPU on what one thread does in 0.5 s, plus planning and TLS. My guess is the
+handoffs of the GIL between short NumPy calls; one kernel per page on each side is the next thing to try.
 
 ## What remains
 - **A step that is no multiple of 300 s** reads a page of readings and an index for each edge: 0.4 s for ten years.
