@@ -67,4 +67,7 @@ Standing grants for backlogs | Not built. A single grant costs about 26 bits, an
 
 ## Results
 
-RESULTS
+`docs/benchmarks.md` has the table, from seeds 9101 on. Outages of 1, 6 and 24 h take 0.503, 0.497 and 0.499 times their length. No gain fell by over 0.4% on equal seeds.
+
+- `storm` misses its target, at 0.85. With 10% loss, the gateway's duty cycle allows too few beacon copies.
+- At 30% loss, that limit leaves 22% of the airtime in unheard grants. The old scheduler advanced at 1.27 times real time there, with `/latest` 1,400 s old. With `/latest` at 150 s, the new one advances at about real time at first, and gains as its rounds get longer.

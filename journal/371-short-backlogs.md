@@ -4,7 +4,7 @@ Issue 37 treats these as one problem, a short backlog. Only the weak sensors met
 
 ## Weak sensors
 
-A sensor was weak once its smoothed share of empty slots passed a threshold. After four minutes at 5% loss, 15 of 16 labels were false. With real weak sensors, their retries took the healthy ones' airtime.
+A sensor was labelled weak once its estimated loss exceeded its link's median by 25 points. After four minutes at 5% loss, 15 of 16 labels were false. With real weak sensors, their retries took the healthy ones' airtime.
 
 The label now comes from a sequential probability ratio test: each slot adds the log-likelihood ratio of "answers half as often as the link's other sensors" to a sum that is clamped to 0..11. The label is set at 11 and cleared at 0. Weak sensors are left out of the link's loss, and get the airtime that the others leave, or 5%.
 
@@ -22,7 +22,7 @@ The shaking leaves a backlog of a few block lengths, and blocks must stay short 
 
 Reports are requested | Recovery | p99 age of `/latest`
 ---|---|---
-Before (seldom) | 894 s | 279 s
+Before | 894 s | 279 s
 After 1.2 rounds | 650 to 780 s | 133 s
 After 1.8 rounds, in a backlog of under seven block lengths (chosen) | 543 to 610 s | 154 to 165 s
 

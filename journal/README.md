@@ -61,6 +61,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 261: [Overload with standing grants](261-overload-with-standing-grants.md)
 - 302: [Airtime of a recovery](302-backlog-airtime.md)
 - 311: [Radio format 5](311-radio-format-5.md)
+- 370: [Collecting a backlog in rounds](370-backlog-rounds.md)
+- 371: [Weak sensors, cold starts, bursts and earthquakes](371-short-backlogs.md)
 
 ## Devices, identity and time
 
