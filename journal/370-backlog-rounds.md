@@ -70,4 +70,13 @@ Standing grants for backlogs | Not built. A single grant costs about 26 bits, an
 `docs/benchmarks.md` has the table, from seeds 9101 on. Outages of 1, 6 and 24 h take 0.503, 0.497 and 0.499 times their length. No gain fell by over 0.4% on equal seeds.
 
 - `storm` misses its target, at 0.85. With 10% loss, the gateway's duty cycle allows too few beacon copies.
-- At 30% loss, that limit leaves 22% of the airtime in unheard grants. The old scheduler advanced at 1.27 times real time there, with `/latest` 1,400 s old. With `/latest` at 150 s, the new one advances at about real time at first, and gains as its rounds get longer.
+- At 30% loss, that limit leaves 22% of the airtime in unheard grants. The old scheduler advanced at 1.27 times real time there, with `/latest` 1,400 s old. The new one is slower, with current values. Over 3,600 s after a 1,200 s outage, on one seed:
+
+`MIN_SWEEP_SPEED` | Multiple of real time | p99 age of `/latest`
+---|---|---
+1.15, as in the table of benchmarks | 0.95 | 146 s
+1.3 (chosen) | 1.09 | 156 s
+1.4 | 1.21 | 159 s
+1.7 | 1.32 | 238 s
+
+1.3 leaves the recovery of `irregular` unchanged, and raises the newest readings of `narrow` from 119 to 122 s. The idle time that the duty cycle forces is counted per reading, although it is per grant; correcting that would be better than a higher constant.
