@@ -168,7 +168,8 @@ def check_notifications(history: History) -> Iterator[str]:
     arrival_indices: dict[Notification, int] = {}
     # By link and sequence, the index of the first arrival of the event that is now in the log.
     logs: dict[str, dict[int, int]] = defaultdict(dict)
-    # By link, the index and the sequence of each event that has taken the number of another.
+    # By link, each sequence that another event has taken, with the index at which that rollback
+    # first showed. The events of different alarms take their numbers in any order.
     rollbacks: dict[str, list[tuple[int, int]]] = defaultdict(list)
     for index, event in enumerate(events):
         log, first_index = logs[event.link], first_indices.setdefault(event.event_id, index)
@@ -179,7 +180,9 @@ def check_notifications(history: History) -> Iterator[str]:
             yield f"{event} has the id of {events[first_index]}"
         elif event.sequence is not None and (arrival_index == index or event.sequence not in log):
             if event.sequence in log:
-                rollbacks[event.link].append((index, event.sequence))
+                start = rollbacks[event.link][-1][0] if rollbacks[event.link] else 0
+                is_new_rollback = log[event.sequence] >= start
+                rollbacks[event.link].append((index if is_new_rollback else start, event.sequence))
             for sequence, other_index in list(log.items()):
                 other = events[other_index]
                 is_overtaken = other.alarm_id == event.alarm_id and sequence > event.sequence

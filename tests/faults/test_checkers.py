@@ -240,6 +240,23 @@ def test_only_a_reverted_event_is_renumbered_and_leaves_no_gap(
     assert list(find_violations(history)) == ([] if is_valid else ["notifications"])
 
 
+@pytest.mark.parametrize(
+    ("sequences", "is_valid"),
+    [
+        ([0, 1, 2, 3, 2, 0, 1, 3, 4], True),
+        ([0, 1, 2, 3, 2, 0, 3, 4], False),
+        ([0, 1, 2, 1, 0, 2, 0, 2, 3], False),
+    ],
+)
+def test_alarms_overtake_each_other_after_a_rollback_but_leave_no_gap(history, sequences, is_valid):
+    history.notifications = [
+        Notification("link", sequence, str(index), alarm_id=str(index))
+        for index, sequence in enumerate(sequences)
+    ]
+    history.revertible_notifications = set(range(len(sequences)))
+    assert list(find_violations(history)) == ([] if is_valid else ["notifications"])
+
+
 @pytest.mark.parametrize(("alarm_id", "expected"), [("other", []), ("first", ["notifications"])])
 def test_event_overtakes_only_those_of_other_alarms(history, alarm_id, expected):
     history.notifications = [
