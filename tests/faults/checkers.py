@@ -181,7 +181,9 @@ def check_notifications(history: History) -> Iterator[str]:
         elif event.sequence is not None and (arrival_index == index or event.sequence not in log):
             if event.sequence in log:
                 start = rollbacks[event.link][-1][0] if rollbacks[event.link] else 0
-                is_new_rollback = log[event.sequence] >= start
+                is_new_rollback = log[event.sequence] >= start or any(
+                    start < each <= index for each in history.fault_start_indices
+                )
                 rollbacks[event.link].append((index if is_new_rollback else start, event.sequence))
             for sequence, other_index in list(log.items()):
                 other = events[other_index]

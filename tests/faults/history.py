@@ -243,6 +243,8 @@ class History:
     # Indices of the notifications that arrived during a fault which combines a disk rollback with
     # unreachable replicas. docs/alarms.md allows an owner to lose these events and log others.
     revertible_notifications: set[int] = field(default_factory=set)
+    # The number of notifications at the start of each fault.
+    fault_start_indices: list[int] = field(default_factory=list)
     confirmed_changes: list[ConfirmedChange] = field(default_factory=list)
     entry_lists: list[EntryList] = field(default_factory=list)
     # By link, the monotonic time at which the field had simulated each second.

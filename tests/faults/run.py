@@ -145,6 +145,7 @@ def _inject_faults(
         cluster.wait_for_collection(MAX_AGE)
         logger.info("%s at link times %s", fault, cluster.get_link_seconds())
         started_at, event_count = time.monotonic(), len(webhook.get_events())
+        cluster.history.fault_start_indices.append(event_count)
         FAULTS[fault](cluster, rng)
         cluster.network.heal_routes()
         cluster.wait_for_recovery()

@@ -246,6 +246,7 @@ def test_only_a_reverted_event_is_renumbered_and_leaves_no_gap(
         ([0, 1, 2, 3, 2, 0, 1, 3, 4], True),
         ([0, 1, 2, 3, 2, 0, 3, 4], False),
         ([0, 1, 2, 1, 0, 2, 0, 2, 3], False),
+        ([0, 1, 2, 1, 2, 3, 4, 5, 6, 0, 2, 3], False),
     ],
 )
 def test_alarms_overtake_each_other_after_a_rollback_but_leave_no_gap(history, sequences, is_valid):
@@ -254,6 +255,7 @@ def test_alarms_overtake_each_other_after_a_rollback_but_leave_no_gap(history, s
         for index, sequence in enumerate(sequences)
     ]
     history.revertible_notifications = set(range(len(sequences)))
+    history.fault_start_indices = [9]
     assert list(find_violations(history)) == ([] if is_valid else ["notifications"])
 
 
