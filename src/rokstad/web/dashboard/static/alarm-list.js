@@ -50,7 +50,7 @@ export function countAlarms(counts) {
 // `isComplete` is false if the alarms of some link could not be read. Only the alarms of
 // `activeCounts` get the colour of their severity.
 export function createAlarmBadges(counts = {}, isComplete = true, activeCounts = counts) {
-  const shown = { ...activeCounts, shelved: counts.shelved };
+  const shown = { ...activeCounts, shelved: counts.shelved, ended: 0 };
   shown.ended = countAlarms(counts) - countAlarms(shown);
   const badges = [...SEVERITIES, "ended", "shelved"].filter((name) => shown[name]).map((name) =>
     createBadge(`${formatCount(shown[name])} ${name}`, name)
