@@ -175,7 +175,7 @@ def test_undetected_copy_is_never_stored():
 
 
 NO_ORIGIN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K4: a 0.2.0 sensor reports no origin"
+    strict=True, raises=AssertionError, reason="K4: the origin does not fit the report"
 )
 
 

@@ -47,7 +47,7 @@ def add_sensors_in_the_other_order_after_a_restore(cluster, directory):
     outdated = start_sensor(1, "a", range(5))
     cluster.kill_nodes("node-00")
     cluster.delete_disks("node-00")
-    restore_node(directory / "backup", node_directory)
+    restore_node(directory / "backup", node_directory, keep_token=True)
     cluster.start_nodes("node-00")
     cluster.wait_until_healthy()
     add_sensors("b", "a")

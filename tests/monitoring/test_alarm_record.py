@@ -135,7 +135,11 @@ def test_shelf_expires(run):
     run.cluster.wait_until(lambda: "shelved" not in run.call_api("GET", "").json()["counts"])
 
 
-def test_event_that_a_webhook_refuses_is_set_aside_with_an_alarm(run):
+def test_event_that_a_webhook_refuses_raises_an_alarm_until_it_is_accepted(run):
+    def list_refusal_events():
+        events = webhook.get_events()
+        return [each for each in events if each["alarm"]["condition"] == "notification_refused"]
+
     alarm_id = find_alarm(run, "s4")["id"]
     with start_webhook_server() as webhook:
         webhook.get_status = lambda body: 422 if alarm_id.encode() + b'"' in body else 200
@@ -150,9 +154,12 @@ def test_event_that_a_webhook_refuses_is_set_aside_with_an_alarm(run):
                 and webhook.refused_count
             )
         )
-        run.cluster.wait_until(lambda: len(webhook.get_events()) >= 2)
+        run.cluster.wait_until(list_refusal_events)
+        webhook.get_status = lambda _: 200
+        run.cluster.wait_until(lambda: len(list_refusal_events()) >= 2)
         invoke_command(run.cluster, "alarm channel delete strict")
-    raised, cleared, *_ = webhook.get_events()
+    assert alarm_id in {each["alarm"]["id"] for each in webhook.get_events()}
+    raised, cleared, *_ = list_refusal_events()
     assert (raised["type"], cleared["type"]) == ("raised", "cleared")
     assert raised["alarm"]["condition"] == "notification_refused"
     assert f"of alarm {alarm_id}: the webhook returned status 422" in raised["alarm"]["message"]

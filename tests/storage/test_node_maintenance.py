@@ -104,13 +104,13 @@ def test_one_backup_restores_a_cluster_that_lost_every_disk(cluster, tmp_path, c
         run_command("restore", backup, tmp_path / "other" / "node-00")
     cluster.kill_nodes(*NODES)
     cluster.delete_disks(*NODES)
-    run_command("restore", backup, node_directory)
+    run_command("restore", backup, node_directory, "--keep-token")
     change_time = time.gmtime(cluster.read_configuration("node-00").updated_at_ns // 10**9)
     message = time.strftime("last changed at %Y-%m-%dT%H:%M:%SZ", change_time)
     assert message in capsys.readouterr().out
     (backup / "configuration-copy" / "configuration.bin").write_bytes(b"damaged")
     with pytest.raises(RokstadError, match="damaged or were skipped"):
-        run_command("restore", backup, node_directory)
+        run_command("restore", backup, node_directory, "--keep-token")
     output = capsys.readouterr().out
     assert message in output and "any that are listed below" in output
     cluster.start_nodes(*NODES)
