@@ -76,6 +76,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 221: [Live sampling](221-live-sampling.md)
 - 222: [Two gateways, and a restarted one](222-two-gateways.md)
 - 310: [The stored block's key](310-stored-block-key.md)
+- 410: [Seals, excluded readings and revisions](410-sealed-register.md)
 
 ## The edge collector
 
@@ -94,6 +95,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 161: [Why a node's memory grew](161-node-memory.md)
 - 240: [Collectors in worker processes](240-worker-processes.md)
 - 242: [A round waits for a busy worker's batch](242-rounds-follow-batches.md)
+- 350: [Comparing replicas by digests](350-digests-by-period.md)
+- 351: [Repeating only what was lost](351-probes.md)
 - 380: [One frame and one fsync for all links](380-batched-writes.md)
 
 ## Configuration, placement and keys
@@ -107,9 +110,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 127: [Tokens limited to dams](127-tokens-limited-to-dams.md)
 - 211: [Reading the configuration](211-configuration-reads.md)
 - 230: [What a token limited to one dam could see](230-limited-tokens.md)
-- 340: [A restore or a forced recovery begins an incarnation](340-incarnations.md)
-- 350: [Comparing replicas by digests](350-digests-by-period.md)
-- 351: [Repeating only what was lost](351-probes.md)
+- 320: [Placement that knows the sites](320-zones.md)
 
 ## Storage, backup and restore
 
@@ -118,6 +119,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 042: [Retention and backup under repair by union](042-retention-and-backup.md)
 - 210: [Restores and identities](210-restores-and-identities.md)
 - 213: [Credentials in backups, and constraints on the trust anchor](213-backup-credentials-and-constraints.md)
+- 340: [A restore or a forced recovery begins an incarnation](340-incarnations.md)
 
 ## Streams, queries, dashboard and report
 
@@ -129,6 +131,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 151: [View state, focus, local time and the linter](151-dashboard-views.md)
 - 152: [The periodic report](152-periodic-report.md)
 - 231: [Blank pages, and dialogs during a failover](231-dashboard-failover.md)
+- 390: [Tiers above five minutes](390-rollup-tiers.md)
+- 391: [Large queries beside small ones](391-large-queries.md)
 
 ## Alarms, drift and notifications
 
@@ -159,6 +163,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 136: [What the importer takes as evidence](136-import-evidence.md)
 - 137: [Planning by simulation](137-planning.md)
 - 224: [The room on a planned link](224-room-in-a-plan.md)
+- 400: [Import maps columns, and refuses what is ambiguous](400-import-column-mapping.md)
 
 ## Tests, layout and builds
 
@@ -171,3 +176,5 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 223: [Loading kernels without the simulator](223-kernel-signatures.md)
 - 270: [The independent check of radio format 3](270-independent-check-of-format-3.md)
 - 312: [Splitting the server](312-package-layout.md)
+- 430: [An independent check of incarnations, the register, the outbox and the edge](430-independent-check-of-incarnations.md)
+- 435: [Review of the changes to fault tests since `5d861fb`](435-review-of-fault-tests.md)
