@@ -26,6 +26,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 303: [The collector's CPU roofline](303-cpu-roofline.md)
 - 304: [Ten years of history](304-ten-years.md)
 - 305: [Review of the design at `5d861fb`](305-design-review.md)
+- 313: [Where the time goes, after digests, batches and rounds](313-where-the-time-goes.md)
 
 ## Coding and prediction
 
