@@ -35,3 +35,5 @@ The target is 18 µs per reading, and the fleet takes 47. **Two thirds of that i
 
 ## A checker that was wrong
 The fault run with seed 20272 reported a missing notification. After a restore, event 239 had arrived one request before the events 237 and 238 of other alarms, which the new contract allows, and the checker took it for a remainder of the old history. The first correction missed a loss after two successive rollbacks; a second, independent review found that with 20,000 random histories. The checker now also knows where each fault began.
+
+Seed 20273 then found a real fault, because the checker now compares alarm ids. Two watchers had each raised `link_unavailable`, 3 s apart, and both cleared it in one second. Their `cleared` events had one id, so a receiver would have dropped the second. That id now includes the alarm's.

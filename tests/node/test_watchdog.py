@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.alarms.channels import WebhookChannel
+from rokstad.alarms.model import LINK_ADDRESS
+from rokstad.alarms.state import LinkAlarmState
 from rokstad.node.alarms import watchdog
 from rokstad.node.alarms.outage_file import Outage
 from rokstad.notifications.dispatcher_pool import DispatcherPool
@@ -132,3 +134,15 @@ def test_few_links_have_an_alarm_each_while_no_site_is_down(report_outage):
     raised = [each["alarm"]["link"] for each in events if each["type"] == "raised"]
     assert sorted(raised) == ["link-001", "link-003"]
     assert all(ended.alarm.is_open for _, ended in logs.values())
+
+
+def test_outages_of_two_watchers_that_end_in_one_second_have_different_event_ids():
+    def list_event_ids(start):
+        state = LinkAlarmState("link", {})
+        state.table.raise_alarm(LINK_ADDRESS, watchdog._TRIGGER, start, now=start)
+        state.table.clear_alarm(LINK_ADDRESS, "link_unavailable", 200, now=200)
+        return [event.id for event in state.log.take_new_entries(0)]
+
+    assert len({*list_event_ids(100), *list_event_ids(103)}) == 4
+    # A successor that continues an outage repeats its ids.
+    assert list_event_ids(100) == list_event_ids(100)

@@ -242,7 +242,9 @@ class AlarmEvent(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """What happened. Any owner that evaluates the same readings finds the same cause."""
         alarm, trigger = self.alarm, self.alarm.trigger
         subject = self.type, alarm.address, trigger.threshold, trigger.severity
-        if self.sample and self.type != "corrected":
+        # Two nodes can each raise an alarm for one outage, and both must be seen to end.
+        is_outage_end = self.type == "cleared" and trigger.condition == "link_unavailable"
+        if self.sample and self.type != "corrected" and not is_outage_end:
             return *subject, self.sample.second
         return *subject, alarm.id, self.sample, self.response
 
