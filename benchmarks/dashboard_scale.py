@@ -46,7 +46,9 @@ def fill_store(directory: Path, sensors: list[SensorInfo]) -> None:
     now, records = int(time.time()), {}
     for sensor in sensors:
         block = create_block(sensor.address, now - 58, [sensor.position[2] / 10] * 58)
-        records.setdefault(sensor.link, []).extend([block, SeriesStart(block.address, block.start)])
+        records.setdefault(sensor.link, []).extend(
+            [block, SeriesStart(block.stream_id, block.start)]
+        )
     link, address = sensors[0].link, sensors[0].address
     for start in range(now - 104 * WEEK, now, WEEK):
         values = np.sin(start / (8 * WEEK)) + np.sin(np.arange(3600) / 100) / 4

@@ -185,7 +185,7 @@ def measure_store(workload: Workload, directory: Path) -> None:
             link = str(indices.start // LINK_SENSOR_COUNT)
             inventory[link] = workload.sensors[indices.start : indices.stop]
             blocks = [
-                replace(block, address=block.address - indices.start)
+                replace(block, stream_id=block.stream_id - indices.start)
                 for block in workload.create_blocks(indices, start, end)
             ]
             with timer.measure_time():

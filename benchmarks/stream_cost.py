@@ -82,7 +82,7 @@ def own_link(link: str, service: DeliveryService, commit_times: dict) -> Callabl
         merge_records(owned.summary, blocks)
         service.served.handle_event(RecordsCommitted(link, blocks))
         for block in blocks:
-            commit_times[f"sensor-{first_index + block.address}", block.start] = time.monotonic()
+            commit_times[f"sensor-{first_index + block.stream_id}", block.start] = time.monotonic()
 
     return commit_second
 

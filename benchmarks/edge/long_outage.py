@@ -102,7 +102,7 @@ def run_outage(
                         np.arange(block.start, block.end) - start, scenario.row_count
                     )
                     actual = reconstruct_values(unpack_symbols([block.payload]))
-                    expected = values[link][rows, block.address]
+                    expected = values[link][rows, block.stream_id]
                     is_right = np.isclose(actual, expected, rtol=0, atol=0.05, equal_nan=True)
                     counts["right_readings"] += int(is_right.sum())
                     counts["wrong_readings"] += int((~is_right).sum())

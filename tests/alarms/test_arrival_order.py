@@ -143,7 +143,7 @@ def test_new_rule_applies_to_the_newest_value_and_to_no_other_earlier_reading(se
         next(batches)
     is_excluded = np.zeros_like(run.series, dtype=bool)
     for block in harness.blocks:
-        is_excluded[block.address, block.start : block.end] = True
+        is_excluded[block.stream_id, block.start : block.end] = True
     exclusions = {}
     for key, _, signal in run.get_signals():
         newest = np.flatnonzero(~np.isnan(run.known[key[0]]))[-1:]

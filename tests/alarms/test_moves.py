@@ -35,7 +35,7 @@ def transfer_series(old, new):
     for predecessor in new.predecessors[0]:
         if request := new.monitor.transfers.create_request(0, predecessor):
             transfer = old.monitor.transfers.export_series(request)
-            transfer.blocks = [each for each in old.blocks if each.address == request.address]
+            transfer.blocks = [each for each in old.blocks if each.stream_id == request.address]
             predecessor.add_blocks(transfer.blocks, transfer.ranges)
             new.monitor.transfers.continue_series(0, transfer, now=NOW)
 

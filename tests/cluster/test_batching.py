@@ -68,7 +68,7 @@ def test_critical_reading_does_not_wait_for_a_batch(monkeypatch):
         commits = record_commit_delays(cluster, monkeypatch)
         cluster.run_for(70)
         delays = {
-            (each.address, each.start, each.end): delay
+            (each.stream_id, each.start, each.end): delay
             for records, delay in commits
             for each in records
             if type(each) is Block

@@ -35,7 +35,7 @@ def observed_blocks(monkeypatch):
     observed, observe_blocks = [], Neighbourhood.observe_blocks
 
     def observe_and_record(self, link, blocks):
-        observed.extend((link, block.address, block.start) for block in blocks)
+        observed.extend((link, block.stream_id, block.start) for block in blocks)
         observe_blocks(self, link, blocks)
 
     monkeypatch.setattr(Neighbourhood, "observe_blocks", observe_and_record)

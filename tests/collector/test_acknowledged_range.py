@@ -43,7 +43,7 @@ def test_samples_before_the_installation_are_stored(first_contact, valid_from):
     run.field.devices[0].reboot(START + first_contact)
     change_installation(run, valid_from=START + valid_from)
     assert run.run_to_completion(300).summary.covered[0] == [(START, START + 300)]
-    blocks = [block for block in run.blocks if block.address == 0]
+    blocks = [block for block in run.blocks if block.stream_id == 0]
     assert not any(block.start < START + valid_from < block.end for block in blocks)
 
 
@@ -51,7 +51,9 @@ def test_samples_before_the_installation_are_requested_after_its_own():
     run = LinkRun(create_values(2, 3100), max_age=20, radio=LOSSLESS)
     run.field.devices[0].reboot(START + 3020)
     change_installation(run, valid_from=START + 3000)
-    starts = [block.start - START for block in run.run_to_completion().blocks if not block.address]
+    starts = [
+        block.start - START for block in run.run_to_completion().blocks if not block.stream_id
+    ]
     assert max(starts[: starts.index(3000)], default=0) < 1500
 
 
@@ -60,7 +62,9 @@ def test_backlog_of_an_installation_precedes_the_samples_before_it(downtime_seco
     run = LinkRun(create_values(2, 8000), max_age=20, radio=LOSSLESS)
     run.field.devices[0].reboot(START + 7000 + downtime_seconds)
     change_installation(run, valid_from=START + 7000)
-    starts = [block.start - START for block in run.run_to_completion().blocks if not block.address]
+    starts = [
+        block.start - START for block in run.run_to_completion().blocks if not block.stream_id
+    ]
     first_live = next(start for start in starts if start >= 7000 + downtime_seconds)
     assert max(start for start in [0, *starts[: starts.index(first_live)]] if start < 7000) < 3500
     assert run.summary.covered[0] == [(START, START + 8000)]

@@ -64,7 +64,7 @@ def test_backlog_stores_only_the_newest_reading_that_crossed_a_limit_as_a_block(
     summary = run.run_until(1450).summary
     assert min(each.second for each in summary.newest.values()) >= run.start + 1330
     ahead = [each for each in run.blocks if each.start >= run.start + 1290]
-    assert [(each.address, each.end - each.start) for each in ahead] == [(7, 1)]
+    assert [(each.stream_id, each.end - each.start) for each in ahead] == [(7, 1)]
 
 
 def test_persistence_time_is_decided_ahead_of_a_backlog():

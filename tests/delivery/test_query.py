@@ -49,7 +49,7 @@ def create_history(seed):
             kind = "ok" if block.end == last else str(rng.choice(["ok", "ok", "undecoded", "lost"]))
             harness.store.write({sensor.link: [block]})  # Stored locally, but not yet durable.
             if kind != "undecoded":
-                lost = LostRange(block.address, block.start, block.end)
+                lost = LostRange(block.stream_id, block.start, block.end)
                 harness.commit_records(sensor.link, block if kind == "ok" else lost)
             for second, value in enumerate(values, start):
                 state = "no_reading" if kind == "ok" and np.isnan(value) else kind

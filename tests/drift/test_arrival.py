@@ -39,7 +39,7 @@ def test_silent_sensors_are_not_reported_and_delay_no_verdict():
     series[0, 3000:] += 1
     ticks = run.create_ticks(series)
     for blocks in ticks[1200:7800]:
-        blocks[:] = [block for block in blocks if block.address < 8]
+        blocks[:] = [block for block in blocks if block.stream_id < 8]
     run.feed_ticks(ticks)
     assert run.alarms.keys() == {0} and run.alarms[0][0][0] <= 3180
 
@@ -84,7 +84,7 @@ def test_acceptance_survives_a_failover(count):
 def test_missing_ranges_are_those_not_received():
     run = DriftRun(SENSORS)
     ticks = run.create_ticks(create_series(600))
-    blocks = [block for blocks in ticks for block in blocks if block.address == 0]
+    blocks = [block for blocks in ticks for block in blocks if block.stream_id == 0]
     run.feed_ticks([[block for block in each if block is not blocks[3]] for each in ticks])
     run.monitor.evaluate_blocks()
     missing = run.monitor.find_missing_ranges({0: [(START, blocks[-1].end)]})

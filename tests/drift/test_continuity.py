@@ -37,9 +37,9 @@ def run_ticks(sensors, ticks, failovers=()):
 def delay_blocks(ticks, start, end, order):
     """Give sensor 0 a radio outage in the seconds `[start, end)`."""
     stop = end + 200 if order == "oldest_first" else end
-    backlog = [block for blocks in ticks[start:stop] for block in blocks if block.address == 0]
+    backlog = [block for blocks in ticks[start:stop] for block in blocks if block.stream_id == 0]
     for blocks in ticks[start:stop]:
-        blocks[:] = [block for block in blocks if block.address]
+        blocks[:] = [block for block in blocks if block.stream_id]
     for index, block in enumerate(backlog if order != "never" else ()):
         delay = {"at_once": 0, "oldest_first": index, "newest_first": 300 - index}[order]
         ticks[end + delay].append(block)

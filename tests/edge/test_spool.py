@@ -23,7 +23,7 @@ def create_chunk(start, length=10, sensor_count=1):
     rng = np.random.default_rng(start)
     payloads = (pack_symbols(rng.integers(-8, 8, length)) for _ in range(sensor_count))
     blocks = (Block(index, start, start + length, each) for index, each in enumerate(payloads))
-    return Chunk([DeviceRecords(block.address, 0, 1, [block]) for block in blocks])
+    return Chunk([DeviceRecords(block.stream_id, 0, 1, [block]) for block in blocks])
 
 
 @pytest.fixture
@@ -73,7 +73,7 @@ class Backhaul:
 
     def _send_frame(self, _node, frame):
         ((_, upload),) = messages.decompress_value(frame, messages.EDGE_DECODER)
-        self.starts += [(block.start, block.address) for block in upload.chunk.list_blocks()]
+        self.starts += [(block.start, block.stream_id) for block in upload.chunk.list_blocks()]
         self.queue_seconds.append(max(self._idle_time - self.clock.now, 0))
         self._idle_time = (
             max(self._idle_time, self.clock.now) + 8 * len(frame) / self._bits_per_second

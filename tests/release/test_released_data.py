@@ -118,7 +118,7 @@ def test_readings_of_the_archive_and_the_log(store):
     ranges = [(sensor.address, START, END) for sensor in SENSORS]
     for block in store.read_blocks(LINK, ranges, values.size):
         seconds = slice(block.start - START, block.end - START)
-        values[block.address, seconds] = reconstruct_values(unpack_symbols([block.payload]))
+        values[block.stream_id, seconds] = reconstruct_values(unpack_symbols([block.payload]))
     np.testing.assert_allclose(values, written.create_series(), rtol=0, atol=ERROR_BOUND)
     rollups = read_rollups(
         store,

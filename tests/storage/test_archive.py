@@ -79,10 +79,10 @@ def test_each_sensor_of_a_tile_with_gaps_can_be_read_alone(store):
     run_maintenance(store, now=DAY_SECONDS)
     assert list_segment_hours(store) == [1, 24]
     for block, offset in zip(blocks, offsets, strict=True):
-        expected = symbols[block.address, offset:]
-        actual = store.read_ranges(LINK, [(block.address, block.start, block.end)])
+        expected = symbols[block.stream_id, offset:]
+        actual = store.read_ranges(LINK, [(block.stream_id, block.start, block.end)])
         np.testing.assert_array_equal(actual, expected)
-        rollups = read_rollups(store, [block.address], block.start, block.end, 1001)
+        rollups = read_rollups(store, [block.stream_id], block.start, block.end, 1001)
         intervals = np.split(reconstruct_values(expected), range(1001, expected.size, 1001))
         np.testing.assert_allclose(rollups.mean[0], list(map(np.mean, intervals)), atol=1e-12)
 

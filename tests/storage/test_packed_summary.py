@@ -120,8 +120,8 @@ def test_packed_summary_depends_only_on_the_set_of_records(seed):
     for record in records:
         if type(record) is Block:
             cut = rng.randint(record.start, record.end)
-            parts += [create_block(record.address, record.start, cut)]
-            parts += [create_block(record.address, cut, record.end)]
+            parts += [create_block(record.stream_id, record.start, cut)]
+            parts += [create_block(record.stream_id, cut, record.end)]
         else:
             parts.append(record)
     rng.shuffle(parts)

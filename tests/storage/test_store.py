@@ -85,7 +85,7 @@ def test_snapshot_restores_an_earlier_state():
 def test_block_reads_are_bounded_and_oldest_first(store):
     write_symbols(store, generate_symbols(2, 9000))
     blocks = store.read_blocks(LINK, [(1, 0, 1 << 62), (0, 0, 1 << 62)], max_readings=7300)
-    assert [(block.address, block.start - START, block.end - START) for block in blocks] == [
+    assert [(block.stream_id, block.start - START, block.end - START) for block in blocks] == [
         (0, 0, 3600),
         (1, 0, 3600),
         (0, 3600, 3700),

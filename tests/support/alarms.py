@@ -83,7 +83,7 @@ class MonitorHarness:
     def evaluate_stored_blocks(self) -> None:
         covered = {}
         for block in self.blocks:
-            add_range(covered.setdefault(block.address, []), block.start, block.end)
+            add_range(covered.setdefault(block.stream_id, []), block.start, block.end)
         self._evaluate_blocks(self._read_blocks(self.monitor.find_unevaluated_ranges(covered)))
 
     def add_values(self, start: int, values: Sequence[float], address: int = 0) -> None:
@@ -134,5 +134,5 @@ class MonitorHarness:
             block
             for address, start, end in ranges
             for block in self.blocks
-            if block.address == address and block.start < end and start < block.end
+            if block.stream_id == address and block.start < end and start < block.end
         ]

@@ -164,7 +164,7 @@ class LinkRun:
     def _check_block(self, block):
         rows = slice(block.start - self.start, block.end - self.start)
         actual = reconstruct_values(unpack_symbols([block.payload]))
-        assert_within_bound(actual, self.values[rows, block.address])
-        assert (self.ages[rows, block.address] < 0).all()
-        self.ages[rows, block.address] = self.field.second - np.arange(block.start, block.end)
+        assert_within_bound(actual, self.values[rows, block.stream_id])
+        assert (self.ages[rows, block.stream_id] < 0).all()
+        self.ages[rows, block.stream_id] = self.field.second - np.arange(block.start, block.end)
         self.blocks.append(block)

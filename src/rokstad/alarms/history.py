@@ -27,8 +27,8 @@ class BlockHistory:
     def add_blocks(self, blocks: Iterable[SymbolRecord]) -> None:
         """Add `blocks`, which may overlap."""
         for block in blocks:
-            self._blocks[block.address].append(block)
-            add_range(self.ranges[block.address], block.start, block.end)
+            self._blocks[block.stream_id].append(block)
+            add_range(self.ranges[block.stream_id], block.start, block.end)
 
     def get_values(self, address: int, start: int, end: int) -> FloatArray:
         """Return the values of `[start, end)`, with NaN for invalid ones and outside the blocks."""

@@ -119,9 +119,9 @@ class LinkMonitor:
     def find_history_ranges(self, blocks: Iterable[SymbolRecord]) -> Iterator[SensorRange]:
         """Yield the stored ranges with which rate-of-change rules compare `blocks`."""
         for block in blocks if self._values.rate_triggers else ():
-            for sensor in self._update.series[block.address]:
+            for sensor in self._update.series[block.stream_id]:
                 pairing = self._values.pairings.get(sensor.address)
-                if pairing and sensor.address >= block.address:
+                if pairing and sensor.address >= block.stream_id:
                     yield from pairing.find_history_ranges(block)
 
     def evaluate_blocks(
@@ -142,7 +142,7 @@ class LinkMonitor:
         lengths = [block.end - block.start for block in blocks]
         values = reconstruct_runs(
             unpack_symbols([block.payload for block in blocks]),
-            [self._sensors[block.address].error_bound for block in blocks],
+            [self._sensors[block.stream_id].error_bound for block in blocks],
             lengths,
         )
         offsets = list(accumulate(lengths[:-1], initial=0))
@@ -151,7 +151,7 @@ class LinkMonitor:
         newest_readings: list[NewestReading] = []
         sequence = self._state.log.next_sequence
         for block, offset in zip(blocks, offsets, strict=True):
-            address, origin = block.address, block.start - offset
+            address, origin = block.stream_id, block.start - offset
             self._health.observe_newest_end(block.end)
             if block.end - block.start == 1 and type(block) is not NewestReading:
                 self._alert_seconds[address] = block.start
@@ -242,7 +242,7 @@ class LinkMonitor:
             return
         by_series: dict[int, list[SymbolRecord]] = defaultdict(list)
         for block in blocks:
-            by_series[series[block.address][-1].address].append(block)
+            by_series[series[block.stream_id][-1].address].append(block)
         for event in log.take_new_entries(sequence):
             assert isinstance(event, AlarmEvent)
             if event.sample and event.alarm.peak.value is not None:
@@ -256,7 +256,7 @@ class LinkMonitor:
         """Forget the predecessors of the new `readings`, except one whose block has arrived."""
         # A reading within a longer block is no range of its own, so it is never forgotten.
         stored = {
-            (each.address, each.start)
+            (each.stream_id, each.start)
             for each in records
             if each.end - each.start == 1 and type(each) is not NewestReading
         }
@@ -265,9 +265,9 @@ class LinkMonitor:
             if newest_seconds.get(address) == second:
                 del newest_seconds[address]
         for each in readings:
-            is_stored = (each.address, each.second) in stored
-            if not is_stored and self._values.is_independent(each.address):
-                self._progress.replace_newest_reading(each.address, each.second)
+            is_stored = (each.stream_id, each.second) in stored
+            if not is_stored and self._values.is_independent(each.stream_id):
+                self._progress.replace_newest_reading(each.stream_id, each.second)
 
     def _retain_newest_readings(
         self, readings: Sequence[NewestReading], records: Sequence[SymbolRecord]
@@ -275,17 +275,17 @@ class LinkMonitor:
         """Keep each of `readings` for as long as it is at an end of an evaluated range."""
         retained = self._progress.newest_readings
         for each in readings if self.has_value_rules else ():
-            retained.setdefault(each.address, []).append(each)
+            retained.setdefault(each.stream_id, []).append(each)
         for record in records if retained else ():
-            ranges = self._progress.evaluated[record.address]
+            ranges = self._progress.evaluated[record.stream_id]
             remaining = [
                 each
-                for each in retained.pop(record.address, ())
+                for each in retained.pop(record.stream_id, ())
                 if find_gaps(ranges, each.start - 1, each.end + 1)
                 and not find_gaps(ranges, each.start, each.end)
             ]
             if remaining:
-                retained[record.address] = remaining
+                retained[record.stream_id] = remaining
 
     def _find_recovery_starts(self) -> dict[int, int]:
         """Return from when readings can separate each new crossing from an active occurrence."""
@@ -311,7 +311,7 @@ def _find_reading(blocks: Iterable[SymbolRecord], second: int) -> NewestReading 
     for block in blocks:
         if block.start <= second < block.end:
             symbol = unpack_symbols([block.payload])[second - block.start]
-            return NewestReading(block.address, second, int(symbol))
+            return NewestReading(block.stream_id, second, int(symbol))
     return None
 
 

@@ -103,7 +103,7 @@ class Predecessor:
 
     def add_blocks(self, blocks: Iterable[Block], ranges: list[Range]) -> None:
         """Add the `blocks` that have all readings of `ranges`."""
-        self.history.add_blocks(replace(block, address=0) for block in blocks)
+        self.history.add_blocks(replace(block, stream_id=0) for block in blocks)
         add_ranges(self.known_ranges, ranges)
 
 

@@ -131,7 +131,7 @@ class SeriesPairing:
         covered = {
             each.address: list(evaluated.get(each.address, ())) for each, _, _ in self._parts
         }
-        add_range(covered[block.address], block.start, block.end)
+        add_range(covered[block.stream_id], block.start, block.end)
         spanning = clip_ranges(covered[self._sensor.address], *self._get_spanning_range(second))
         if not subtract_ranges(spanning, self._compared.ranges):
             return False

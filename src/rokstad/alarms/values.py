@@ -69,13 +69,13 @@ class ValueEvaluator:
         maxima = np.maximum.reduceat(values, starts).tolist()
         addresses: set[int] = set()
         for block, minimum, maximum in zip(blocks, minima, maxima, strict=True):
-            lower, upper = self._normal_ranges[block.address]
+            lower, upper = self._normal_ranges[block.stream_id]
             if not lower < minimum <= maximum < upper or any(
                 each.address in self._progress.boundaries
                 or each.address in self._table.active_conditions
-                for each in self._series[block.address]
+                for each in self._series[block.stream_id]
             ):
-                addresses.update(each.address for each in self._series[block.address])
+                addresses.update(each.address for each in self._series[block.stream_id])
         return addresses
 
     def is_independent(self, address: int) -> bool:

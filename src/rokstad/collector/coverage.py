@@ -202,7 +202,7 @@ class Series:
         if was_critical or not _is_critical(reading.symbol, limits):
             return [reading]
         symbols = np.array([reading.symbol], np.int64)
-        return [reading, *self.record_symbols(reading.address, reading.second, symbols)]
+        return [reading, *self.record_symbols(reading.stream_id, reading.second, symbols)]
 
     def confirm_range(self, start: int, end: int) -> None:
         """Note that `[start, end)` is on a majority of replicas."""

@@ -246,11 +246,14 @@ class LinkCollector:
     def confirm_records(self, records: Sequence[Record]) -> None:
         """Note that `records` are synced on a majority, so that they may be acted on."""
         for record in records:
-            if isinstance(record, StateRecord | LogChunk) or record.address >= len(self._series):
+            if isinstance(record, StateRecord | LogChunk):
+                continue
+            key = record.address if isinstance(record, RateRecord) else record.stream_id
+            if key >= len(self._series):
                 continue
             match record:
                 case Block() | LostRange():
-                    self._series[record.address].confirm_range(record.start, record.end)
+                    self._series[record.stream_id].confirm_range(record.start, record.end)
                 case SeriesStart():
                     self._series[record.address].confirm_start(record.start)
                 case RateRecord():

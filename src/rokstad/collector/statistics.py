@@ -75,7 +75,7 @@ class LinkStatistics:
 
     def record_block(self, block: Block, second: int) -> None:
         """Count verified readings, and those among them that are older than `max_age`."""
-        length, interval = block.end - block.start, self.intervals[block.address]
+        length, interval = block.end - block.start, self.intervals[block.stream_id]
         self.counters["blocks"] += 1
         self.counters["readings"] += length
         self._readings += length / interval

@@ -69,7 +69,7 @@ class LatestSamples:
             if newest:
                 self.examine_block(newest, ())
             for block in reversed(self._source.get_recent_blocks(series.sensor.address)):
-                if block.end > self._searches[block.address].second + 1:
+                if block.end > self._searches[block.stream_id].second + 1:
                     self.examine_block(block, [(block.start, block.end)])
             if (plan := self._plan_read(series)) is None:
                 found.append(series)
@@ -80,7 +80,7 @@ class LatestSamples:
 
     def examine_block(self, block: SymbolRecord, covered: Iterable[Range]) -> None:
         """Take the symbols of a span, of which `covered` are verified."""
-        search, symbols = self._searches[block.address], unpack_symbols([block.payload])
+        search, symbols = self._searches[block.stream_id], unpack_symbols([block.payload])
         indices = np.flatnonzero((symbols < MISSING) | (symbols > LOST))
         if indices.size and (second := block.start + int(indices[-1])) > search.second:
             search.second, search.symbol = second, int(symbols[indices[-1]])

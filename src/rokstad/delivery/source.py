@@ -98,15 +98,15 @@ class LinkSource:
             if not isinstance(record, (Block, LostRange, NewestReading)):
                 self._undecoded_seconds.clear()
                 continue
-            if record.end <= self._installation_starts.get(record.address, MIN_SECOND):
+            if record.end <= self._installation_starts.get(record.stream_id, MIN_SECOND):
                 continue
-            self._undecoded_seconds.pop(record.address, None)
-            if record.end > series_ends[record.address]:
-                series_ends[record.address] = record.end
-            if (lost := self._summary.lost.get(record.address)) and record.start < lost[-1][1]:
-                self.unchecked_addresses.add(record.address)
+            self._undecoded_seconds.pop(record.stream_id, None)
+            if record.end > series_ends[record.stream_id]:
+                series_ends[record.stream_id] = record.end
+            if (lost := self._summary.lost.get(record.stream_id)) and record.start < lost[-1][1]:
+                self.unchecked_addresses.add(record.stream_id)
             elif isinstance(record, Block) and record.end - record.start <= _MAX_CACHED_SECONDS:
-                blocks = self._recent_blocks[record.address]
+                blocks = self._recent_blocks[record.stream_id]
                 blocks.append(record)
                 del blocks[:-_CACHED_BLOCK_COUNT]
 

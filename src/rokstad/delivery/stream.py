@@ -83,8 +83,8 @@ class OrderedStream:
             seconds, sensors = self._positions.seconds[link], self.catalog.links[link]
             self._waiting[link] = delta.waiting
             for block in delta.blocks:
-                seconds[block.address] = block.end
-                runs.append((sensors[block.address], block.start, block.end - block.start))
+                seconds[block.stream_id] = block.end
+                runs.append((sensors[block.stream_id], block.start, block.end - block.start))
                 payloads.append(block.payload)
             for address in delta.completed:
                 self._positions.complete_installation(sensors[address])
@@ -101,7 +101,7 @@ class OrderedStream:
 
     def resolve_positions(self, link: str, delta: LinkDelta, max_second: int = MAX_SECOND) -> None:
         """Set each position LATEST to its first reading in `delta`, or an earlier `max_second`."""
-        starts = {each.address: min(each.start, max_second) for each in reversed(delta.blocks)}
+        starts = {each.stream_id: min(each.start, max_second) for each in reversed(delta.blocks)}
         self._set_latest_positions(link, starts, delta.waiting)
 
     def skip_scheduled_installations(self, link: str, second: int) -> None:

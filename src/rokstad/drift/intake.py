@@ -87,8 +87,8 @@ class BlockIntake:
         """Queue the blocks among `records`, and return whether a flush is due."""
         previous, newest = self._newest_end, None
         for record in records:
-            if type(record) is Block and record.address in self._queue_of:
-                self._queue_of[record.address].append(record)
+            if type(record) is Block and record.stream_id in self._queue_of:
+                self._queue_of[record.stream_id].append(record)
                 self._queued_count += 1
                 if newest is None or record.end > newest:
                     newest = record.end
@@ -124,7 +124,7 @@ class BlockIntake:
         fields: list[int] = []
         offset, senders, ends = 0, self._senders[group], self._ends[group]
         for block in blocks:
-            address, start, end = block.address, block.start, block.end
+            address, start, end = block.stream_id, block.start, block.end
             covered, column = self._covered[address], group.columns[address]
             if covered and covered[-1][1] == start:
                 gaps, covered[-1], progress = [(start, end)], (covered[-1][0], end), end

@@ -153,7 +153,7 @@ class LinkState:
             self._save_time = now
 
     def _queue_record(self, priority: Priority, record: SpooledRecord) -> None:
-        address = record.address
+        address = record.stream_id
         # A device that is not bound yet has only reported its start, which it will repeat.
         if (rate := self.saved.summary.rates.get(address)) and rate.series_id:
             device = DeviceRecords(address, self._identities[address], rate.series_id, [record])

@@ -47,21 +47,21 @@ class LocalReadings:
             if isinstance(record, Block | NewestReading):
                 symbols, previous = (
                     unpack_symbols([record.payload]),
-                    self.latest.get(record.address),
+                    self.latest.get(record.stream_id),
                 )
                 for index in np.flatnonzero(symbols != MISSING)[-1:].tolist():
                     sample = LatestSample(record.start + index, int(symbols[index]), is_saved)
-                    self.latest[record.address] = max(sample, previous or sample)
+                    self.latest[record.stream_id] = max(sample, previous or sample)
 
     def find_crossings(
         self, records: Sequence[Record], sensors: Sequence[SensorInfo], summary: LinkSummary
     ) -> Iterator[Crossing]:
         """Yield the new crossings of the limits that the sensors have been given."""
         for block in records:
-            if type(block) is not Block or (rate := summary.rates.get(block.address)) is None:
+            if type(block) is not Block or (rate := summary.rates.get(block.stream_id)) is None:
                 continue
             if (limits := (rate.pending or rate.active).limits) != NO_LIMITS:
-                yield from self._check_block(block, sensors[block.address], limits)
+                yield from self._check_block(block, sensors[block.stream_id], limits)
 
     def _check_block(self, block: Block, sensor: SensorInfo, limits: Limits) -> Iterator[Crossing]:
         symbols = unpack_symbols([block.payload])
@@ -72,7 +72,7 @@ class LocalReadings:
         for condition, limit, compare in sides:
             if limit is None:
                 continue
-            key = block.address, condition
+            key = block.stream_id, condition
             for index in np.flatnonzero(compare(symbols, limit) & (symbols != MISSING)).tolist():
                 second, run = block.start + index, self._runs.get(key)
                 if run and run[0] - _REARM_SECONDS <= second <= run[1] + _REARM_SECONDS:

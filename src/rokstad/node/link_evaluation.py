@@ -96,7 +96,7 @@ class ReadingFeed:
     def list_newest_readings(self) -> list[NewestReading]:
         """Return the stored readings that have arrived ahead of their blocks."""
         readings = self._owned.summary.newest.values()
-        return [each for each in readings if each.end <= self.get_series_end(each.address)]
+        return [each for each in readings if each.end <= self.get_series_end(each.stream_id)]
 
     def add_records(self, records: Sequence[Record]) -> None:
         """Queue the `records` of a `RecordsCommitted`."""
@@ -105,7 +105,7 @@ class ReadingFeed:
                 each
                 for each in records
                 if isinstance(each, SymbolRecord)
-                and each.end > self._installation_starts.get(each.address, MIN_SECOND)
+                and each.end > self._installation_starts.get(each.stream_id, MIN_SECOND)
             ]
         else:
             self.is_behind = True
@@ -117,7 +117,7 @@ class ReadingFeed:
         queued, self._records = self._records, []
         records: list[SymbolRecord] = []
         for record in queued:
-            if record.end <= (end := self.get_series_end(record.address)):
+            if record.end <= (end := self.get_series_end(record.stream_id)):
                 records.append(record)
             elif record.start < end:
                 self.is_behind = True  # The store supplies the part before `end`.

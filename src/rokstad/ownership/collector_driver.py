@@ -239,7 +239,7 @@ class CollectorDriver:
         second = collector.submitted_second
         self._publisher.set_second(second)
         for lost in result.overwritten:
-            add_range(self._overwritten.setdefault(lost.address, []), lost.start, lost.end)
+            add_range(self._overwritten.setdefault(lost.stream_id, []), lost.start, lost.end)
         records = result.records
         session.mark_processed(second, has_records=bool(records))
         if second == session.current_second:

@@ -222,10 +222,10 @@ def _confirm_upload(
     """Let a running collector acknowledge an upload, of which `summary` or `records` has all."""
     covered: Coverage = defaultdict(list)
     for block in chunk.list_blocks():
-        stored = clip_ranges(summary.covered.get(block.address, ()), block.start, block.end)
-        add_ranges(covered[block.address], stored)
+        stored = clip_ranges(summary.covered.get(block.stream_id, ()), block.start, block.end)
+        add_ranges(covered[block.stream_id], stored)
     for block in (each for each in records if type(each) is Block):
-        add_range(covered[block.address], block.start, block.end)
+        add_range(covered[block.stream_id], block.start, block.end)
     collector.confirm_coverage(dict(covered))
     collector.confirm_records([each for each in records if type(each) is SeriesStart])
 

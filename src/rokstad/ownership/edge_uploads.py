@@ -45,8 +45,8 @@ def validate_chunk(chunk: Chunk) -> None:
         if device.address < 0 or not 0 < device.series_id < 1 << 32:
             raise ValueError(f"device is out of range: {device.address=}, {device.series_id=}")
         for record in device.records:
-            if record.address != device.address or not MIN_SECOND <= record.start < MAX_SECOND:
-                raise ValueError(f"record is out of range: {record.address=}, {record.start=}")
+            if record.stream_id != device.address or not MIN_SECOND <= record.start < MAX_SECOND:
+                raise ValueError(f"record is out of range: {record.stream_id=}, {record.start=}")
             if type(record) is NewestReading and (
                 record.symbol in (ABSENT, OVERWRITTEN) or not -(1 << 63) <= record.symbol < 1 << 63
             ):
@@ -87,7 +87,7 @@ def select_new_records(
         start = max(summary.series_starts.get(address, MIN_SECOND), horizon)
         records += _clip_records(device, sensor, summary, (start, end))
     if LATE_UPLOAD_KEY not in summary.states and any(
-        clip_ranges(summary.lost.get(each.address, ()), each.start, each.end)
+        clip_ranges(summary.lost.get(each.stream_id, ()), each.start, each.end)
         for each in records
         if type(each) is Block
     ):
@@ -137,4 +137,4 @@ def _slice_block(block: Block, start: int, end: int) -> Block:
     if (start, end) == (block.start, block.end):
         return block
     symbols = unpack_symbols([block.payload])[start - block.start : end - block.start]
-    return Block(block.address, start, end, pack_symbols(symbols))
+    return Block(block.stream_id, start, end, pack_symbols(symbols))

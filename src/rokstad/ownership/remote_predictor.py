@@ -94,7 +94,7 @@ class RemotePredictor:
         ends = self._history_ends
         for link, blocks in self._early_blocks.items():
             self.observe_blocks(
-                link, [each for each in blocks if each.end > ends.get((link, each.address), 0)]
+                link, [each for each in blocks if each.end > ends.get((link, each.stream_id), 0)]
             )
         self._early_blocks, self._history_ends = {}, {}
 
@@ -122,7 +122,7 @@ class RemotePredictor:
             self._runtime.counters["history_blocks"] += len(blocks)
             self.remote.submit_request(messages.LoadHistory(link, blocks))
             for block in sorted(blocks, key=lambda each: each.end):
-                self._history_ends[link, block.address] = block.end
+                self._history_ends[link, block.stream_id] = block.end
         self._notify_users()
 
     def _notify_users(self) -> None:

@@ -61,7 +61,7 @@ def _merge_records(records: list[SpooledRecord]) -> list[SpooledRecord]:
             runs.append([block])
     for run in runs:
         payload = pack_symbols(unpack_symbols([block.payload for block in run]))
-        merged.append(Block(run[0].address, run[0].start, run[-1].end, payload))
+        merged.append(Block(run[0].stream_id, run[0].start, run[-1].end, payload))
     if readings := [each for each in records if type(each) is NewestReading]:
         merged.append(max(readings, key=lambda each: each.second))
     return merged

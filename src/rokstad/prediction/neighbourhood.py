@@ -183,7 +183,7 @@ class Neighbourhood:
         self._unprocessed += [
             (link, block)
             for block in blocks
-            if block.address in self._members[link]
+            if block.stream_id in self._members[link]
             and block.end - block.start != _NEWEST_READING_SECONDS
         ]
 
@@ -195,10 +195,10 @@ class Neighbourhood:
     def observe_blocks(self, link: str, blocks: Sequence[Block]) -> None:
         """Learn from fresh blocks of a link that another node owns."""
         for block in blocks:
-            if block.address in self._members.get(link, ()):
+            if block.stream_id in self._members.get(link, ()):
                 symbols = unpack_symbols([block.payload])
-                group, index = self.find_group(link, block.address, block.start, block.end)
-                self._anchors[link].record_symbols(block.address, block.start, symbols)
+                group, index = self.find_group(link, block.stream_id, block.start, block.end)
+                self._anchors[link].record_symbols(block.stream_id, block.start, symbols)
                 if group and len(symbols) == block.end - block.start > 0:
                     group.observe_block(index, block.start, symbols)
 
@@ -213,7 +213,7 @@ class Neighbourhood:
         unfitted: dict[Group, None] = {}
         replayed = []
         for link, run in runs:
-            symbols, address = unpack_symbols([run.payload]), run.address
+            symbols, address = unpack_symbols([run.payload]), run.stream_id
             if not len(symbols) == run.end - run.start > 0:
                 continue
             self._anchors[link].record_symbols(address, run.start, symbols)

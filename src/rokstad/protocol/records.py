@@ -27,23 +27,45 @@ class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Block(_Record, frozen=True, tag=0):
     """Verified symbols of one sensor, in the format of `codec.packing`. Merged by union."""
 
-    address: int
+    stream_id: int
     start: int
     end: int
     payload: bytes
 
 
+class Stream(_Record, frozen=True, tag=8):
+    """Describes the stream `stream_id`, which `protocol.streams` defines. Merged by union.
+
+    `start` is the end of the parent in the device's flash, or the first sample. `address` and
+    `error_bound` are those of the installation under which the device stamped the stream.
+    """
+
+    stream_id: int
+    address: int
+    parent_id: int
+    installation_id: int
+    nonce: int
+    start: int
+    time_error: int
+    error_bound: float
+
+
 class SeriesStart(_Record, frozen=True, tag=1):
-    """A sensor's authenticated first timestamp. Merged by minimum."""
+    """The first timestamp of the legacy stream `address`. Merged by minimum."""
 
     address: int
     start: int
+
+    @property
+    def stream_id(self) -> int:
+        """See `Block`."""
+        return self.address
 
 
 class LostRange(_Record, frozen=True, tag=2):
     """Seconds that the sensor no longer holds. Merged by union; blocks take precedence."""
 
-    address: int
+    stream_id: int
     start: int
     end: int
 
@@ -80,7 +102,7 @@ class NewestReading(_Record, frozen=True, tag=6):
     It covers nothing: its second is requested, acknowledged and streamed as part of a block.
     """
 
-    address: int
+    stream_id: int
     second: int
     symbol: int
 
@@ -129,12 +151,15 @@ class LogChunk(_Record, frozen=True, tag=7):
 
 # The records that hold symbols.
 SymbolRecord = Block | NewestReading
-Record = Block | SeriesStart | LostRange | RateRecord | StateRecord | NewestReading | LogChunk
+Record = (
+    Block | Stream | SeriesStart | LostRange | RateRecord | StateRecord | NewestReading | LogChunk
+)
 
 
 class LinkSummary(msgspec.Struct):
-    """The merged records of a link, without payloads. Integer keys are addresses.
+    """The merged records of a link, without payloads.
 
+    The keys of `rates` are addresses, and the other integer keys are stream ids.
     `covered` and `lost` hold sorted, disjoint `(start, end)` ranges.
     """
 
@@ -145,6 +170,7 @@ class LinkSummary(msgspec.Struct):
     states: dict[str, StateRecord] = {}
     newest: dict[int, NewestReading] = {}
     chunks: dict[str, ChunkHeader] = {}
+    streams: dict[int, Stream] = {}
 
     @property
     def rate_revision(self) -> Revision:

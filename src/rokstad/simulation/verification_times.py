@@ -29,7 +29,7 @@ class VerificationTimes:
     ) -> None:
         """Note the readings among `records` of a link with `sensors`."""
         for block in (each for each in records if isinstance(each, Block | NewestReading)):
-            base = _KEY_STRIDE * self._get_index(sensors[block.address].sensor_id)
+            base = _KEY_STRIDE * self._get_index(sensors[block.stream_id].sensor_id)
             if isinstance(block, Block):
                 self._blocks.append([base + block.start, base + block.end, time_us])
             else:

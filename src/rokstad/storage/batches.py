@@ -58,7 +58,7 @@ def pack_records(records: Iterable[PackedRecord]) -> list[PackedRecord]:
         if type(record) is not Block:
             packed.append(record)
             continue
-        address, start, end = record.address, record.start, record.end
+        address, start, end = record.stream_id, record.start, record.end
         if not (0 <= address < MAX_LINK_ADDRESSES and MIN_SECOND <= start <= end <= MAX_SECOND):
             raise ValueError(f"block is out of range: {address=}, {start=}, {end=}")
         payload = record.payload
@@ -158,7 +158,7 @@ def _pack_blocks(hour: int, blocks: Sequence[Block]) -> BlockBatch:
     first_start, last_end, address_mask = MAX_SECOND, MIN_SECOND, 0
     headers, payloads = [], []
     for block in blocks:
-        address, start, end, payload = block.address, block.start, block.end, block.payload
+        address, start, end, payload = block.stream_id, block.start, block.end, block.payload
         if start < first_start:
             first_start = start
         if end > last_end:

@@ -10,7 +10,16 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from rokstad.protocol.records import LinkSummary, LogChunk, Record, StateRecord
+from rokstad.protocol.records import (
+    LinkSummary,
+    LogChunk,
+    LostRange,
+    NewestReading,
+    RateRecord,
+    Record,
+    SeriesStart,
+    StateRecord,
+)
 from rokstad.storage.buffer import require_complete
 from rokstad.storage.coverage import (
     DAY_SECONDS,
@@ -185,8 +194,10 @@ def _translate_metadata(summary: LinkSummary, addresses: Mapping[int, int]) -> l
     for record in list_metadata_records(replace(summary, rates=rates)):
         if isinstance(record, StateRecord):
             records += [record] if record.key in _LINK_STATE_KEYS else []
-        elif not isinstance(record, LogChunk) and record.address in addresses:
+        elif isinstance(record, RateRecord | SeriesStart) and record.address in addresses:
             records.append(replace(record, address=addresses[record.address]))
+        elif isinstance(record, LostRange | NewestReading) and record.stream_id in addresses:
+            records.append(replace(record, stream_id=addresses[record.stream_id]))
     return records
 
 

@@ -421,13 +421,13 @@ class Store:
 
     def _omit_stored_blocks(self, link: str, records: Sequence[PackedRecord]) -> list[PackedRecord]:
         """Return `records` without the single blocks that would add no coverage to `link`."""
-        ranges = [(each.address, each.start, each.end) for each in records if type(each) is Block]
+        ranges = [(each.stream_id, each.start, each.end) for each in records if type(each) is Block]
         covered, horizon = self._get_spanned_coverage(link, ranges), self.get_time_bounds(link)[0]
         return [
             record
             for record in records
             if not isinstance(record, Block)
-            or find_gaps(covered.get(record.address, ()), max(record.start, horizon), record.end)
+            or find_gaps(covered.get(record.stream_id, ()), max(record.start, horizon), record.end)
         ]
 
     def _get_spanned_coverage(self, link: str, ranges: Sequence[SensorRange]) -> Coverage:

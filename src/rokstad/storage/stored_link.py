@@ -192,7 +192,9 @@ class StoredLink:
         """Merge the unmerged records into `_tables`, and return the lost ranges among them."""
         array_header = _ARRAY_32_MARKER + self._unmerged_record_count.to_bytes(4)
         records = _records_decoder.decode(array_header + self._unmerged_records.decompress_rows())
-        lost = [(each.address, each.start, each.end) for each in records if type(each) is LostRange]
+        lost = [
+            (each.stream_id, each.start, each.end) for each in records if type(each) is LostRange
+        ]
         if has_new_horizon or len(lost) < len(records):
             summary = self._tables.decode_summary()
             merge_records(summary, self._state_summary.states.values())

@@ -20,6 +20,7 @@ from rokstad.protocol.records import (
     Record,
     SeriesStart,
     StateRecord,
+    Stream,
 )
 from rokstad.storage.coverage import (
     HOUR_SECONDS,
@@ -72,26 +73,28 @@ def merge_records(summary: LinkSummary, records: Iterable[Record]) -> None:
     horizon = get_horizon(summary)
     for record in records:
         if isinstance(record, Block):
-            ranges = summary.covered.get(record.address)
+            ranges = summary.covered.get(record.stream_id)
             if ranges and ranges[-1][1] == record.start:
                 ranges[-1] = (ranges[-1][0], record.end)
             else:
                 _merge_range(
-                    summary.covered, record.address, max(record.start, horizon), record.end
+                    summary.covered, record.stream_id, max(record.start, horizon), record.end
                 )
         elif isinstance(record, LostRange):
-            _merge_range(summary.lost, record.address, max(record.start, horizon), record.end)
+            _merge_range(summary.lost, record.stream_id, max(record.start, horizon), record.end)
         elif isinstance(record, SeriesStart):
             start = min(record.start, summary.series_starts.get(record.address, record.start))
             summary.series_starts[record.address] = max(start, horizon)
+        elif isinstance(record, Stream):
+            summary.streams.setdefault(record.stream_id, record)
         elif isinstance(record, RateRecord):
             rate = summary.rates.get(record.address)
             if rate is None or record.revision > rate.revision:
                 summary.rates[record.address] = record
         elif isinstance(record, NewestReading):
-            newest = summary.newest.get(record.address)
+            newest = summary.newest.get(record.stream_id)
             if record.second >= (newest.end if newest else horizon):
-                summary.newest[record.address] = record
+                summary.newest[record.stream_id] = record
         elif isinstance(record, LogChunk):
             merge_chunks(summary, [record.header])
         else:
@@ -145,6 +148,7 @@ def copy_summary(summary: LinkSummary) -> LinkSummary:
         states=summary.states.copy(),
         newest=summary.newest.copy(),
         chunks=summary.chunks.copy(),
+        streams=summary.streams.copy(),
     )
 
 
@@ -152,6 +156,7 @@ def list_metadata_records(summary: LinkSummary) -> list[Record]:
     """Return records that reproduce all of `summary` except `covered` and `chunks`."""
     return [
         *summary.states.values(),
+        *summary.streams.values(),
         *summary.rates.values(),
         *summary.newest.values(),
         *(SeriesStart(address, start) for address, start in summary.series_starts.items()),

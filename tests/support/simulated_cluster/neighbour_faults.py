@@ -43,7 +43,7 @@ def measure_neighbour_age(options: ClusterOptions, fault: str, period: range) ->
             for event in events[event_count:]:
                 if isinstance(event, Delivery) and event.link in ages:
                     rows = np.arange(event.block.start, event.block.end) - START_SECOND
-                    ages[event.link][event.block.address, rows] = second + 1 - rows
+                    ages[event.link][event.block.stream_id, rows] = second + 1 - rows
         validate_history(cluster.history)
         assert cluster.nodes["B"].counters["side_blocks"] > 0
     columns = slice(period.start - options.max_age, period.stop - options.max_age)

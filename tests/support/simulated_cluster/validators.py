@@ -91,7 +91,7 @@ def validate_error_bound(history: History) -> None:
     for link, block in blocks:
         symbols = unpack_symbols([block.payload])
         rows = slice(block.start - history.start, block.end - history.start)
-        samples = history.samples[link][rows, block.address]
+        samples = history.samples[link][rows, block.stream_id]
         is_present = symbols != LOST
         if samples.shape != symbols.shape or not np.allclose(
             reconstruct_values(symbols[is_present]),
@@ -108,7 +108,7 @@ def validate_order(history: History) -> None:
     positions: dict[tuple[str, int], int] = {}
     for index, event in enumerate(history.events):
         if isinstance(event, Delivery):
-            sensor = (event.link, event.block.address)
+            sensor = (event.link, event.block.stream_id)
             expected = positions.get(sensor, history.start)
             if event.block.start != expected:
                 raise OrderError(f"event {index}: expected start {expected}, got {event}")
@@ -169,7 +169,7 @@ def _discards_parameters(previous: RateRecord, record: RateRecord) -> bool:
 def _iterate_facts(records: list[Record]) -> Iterator[Hashable]:
     for record in records:
         if isinstance(record, Block | LostRange):
-            yield from ((record.address, second) for second in range(record.start, record.end))
+            yield from ((record.stream_id, second) for second in range(record.start, record.end))
         else:
             yield record
 
@@ -190,7 +190,7 @@ class _SavedState:
     def add_records(self, records: list[Record]) -> None:
         for record in records:
             if isinstance(record, Block):
-                self._seconds[record.address].update(range(record.start, record.end))
+                self._seconds[record.stream_id].update(range(record.start, record.end))
             elif isinstance(record, SeriesStart):
                 self._series_starts[record.address] = record.start
             elif isinstance(record, RateRecord):
@@ -201,7 +201,7 @@ class _SavedState:
 
     def has_lost_reading(self, block: Block) -> bool:
         lost_seconds = block.start + np.flatnonzero(unpack_symbols([block.payload]) == LOST)
-        return not self._seconds[block.address].isdisjoint(lost_seconds.tolist())
+        return not self._seconds[block.stream_id].isdisjoint(lost_seconds.tolist())
 
     def find_missing(self, summary: LinkSummary) -> str | None:
         for address, seconds in self._seconds.items():

@@ -83,10 +83,10 @@ class BranchMerger:
             reading
             for event in self._branch.events.values()
             if (reading := event.reading)
-            and reading.address < len(sensors)
-            and get_installed_range(sensors[reading.address])[0] <= reading.second
-            and reading.second < self._feed.get_series_end(reading.address)
-            and find_gaps(covered.get(reading.address, ()), reading.start, reading.end)
+            and reading.stream_id < len(sensors)
+            and get_installed_range(sensors[reading.stream_id])[0] <= reading.second
+            and reading.second < self._feed.get_series_end(reading.stream_id)
+            and find_gaps(covered.get(reading.stream_id, ()), reading.start, reading.end)
         ]
 
     @contextmanager
