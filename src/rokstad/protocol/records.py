@@ -122,6 +122,24 @@ class NewestReading(_Record, frozen=True, tag=6):
         return pack_symbols(np.array([self.symbol], np.int64))
 
 
+class Envelope(_Record, frozen=True, tag=9):
+    """The least, the greatest and the last symbol of a device's samples in `[start, end)`.
+
+    It covers nothing, and is no reading. The range is within one installation, and can begin in an
+    ancestor of the stream. Unless `is_complete`, some samples were overwritten or out of bounds.
+    Merged by union, until `storage.envelopes` removes it.
+    """
+
+    stream_id: int
+    start: int
+    end: int
+    minimum: int
+    maximum: int
+    last: int
+    last_second: int
+    is_complete: bool
+
+
 class ChunkHeader(_Record, frozen=True):
     """Describes the entries with the sequence numbers `[start, end)` of one owner's alarm log.
 
@@ -152,7 +170,15 @@ class LogChunk(_Record, frozen=True, tag=7):
 # The records that hold symbols.
 SymbolRecord = Block | NewestReading
 Record = (
-    Block | Stream | SeriesStart | LostRange | RateRecord | StateRecord | NewestReading | LogChunk
+    Block
+    | Stream
+    | SeriesStart
+    | LostRange
+    | RateRecord
+    | StateRecord
+    | NewestReading
+    | LogChunk
+    | Envelope
 )
 
 
@@ -171,6 +197,7 @@ class LinkSummary(msgspec.Struct):
     newest: dict[int, NewestReading] = {}
     chunks: dict[str, ChunkHeader] = {}
     streams: dict[int, Stream] = {}
+    envelopes: dict[int, tuple[Envelope, ...]] = {}
 
     @property
     def rate_revision(self) -> Revision:

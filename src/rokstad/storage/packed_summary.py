@@ -81,6 +81,7 @@ class SensorTables(msgspec.Struct, frozen=True, array_like=True, gc=False):
             series_starts=dict(sorted(summary.series_starts.items())),
             rates=dict(sorted(summary.rates.items())),
             newest=dict(sorted(summary.newest.items())),
+            envelopes=dict(sorted(summary.envelopes.items())),
             streams=dict(sorted(summary.streams.items())),
         )
         data = msgspec.msgpack.encode(tables)

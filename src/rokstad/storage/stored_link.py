@@ -10,6 +10,7 @@ from rokstad.protocol.records import ChunkHeader, LinkSummary, LostRange, Record
 from rokstad.storage.batches import HEADER_BYTES, BlockBatch, BlockTable
 from rokstad.storage.compressed_rows import CompressedRows
 from rokstad.storage.coverage import HOUR_SECONDS, MIN_SECOND, unpack_coverage
+from rokstad.storage.envelopes import OBSOLETE_ENVELOPES_KEY
 from rokstad.storage.log import BlockEntry, Entry, MetadataEntry
 from rokstad.storage.packed_summary import (
     PERIOD_SECONDS,
@@ -147,7 +148,8 @@ class StoredLink:
         for record in entry.records:
             if isinstance(record, StateRecord):
                 merge_records(self._state_summary, [record])
-            else:
+            # The state of obsolete envelopes also changes the tables.
+            if not isinstance(record, StateRecord) or record.key == OBSOLETE_ENVELOPES_KEY:
                 self._unmerged_records.append_rows(_encoder.encode(record))
                 self._unmerged_record_count += 1
         if entry.lost_periods:

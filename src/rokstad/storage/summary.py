@@ -12,6 +12,7 @@ from rokstad.protocol.ranges import add_range, add_ranges
 from rokstad.protocol.records import (
     Block,
     ChunkHeader,
+    Envelope,
     LinkSummary,
     LogChunk,
     LostRange,
@@ -29,6 +30,12 @@ from rokstad.storage.coverage import (
     Coverage,
     SensorRange,
     clip_ranges,
+)
+from rokstad.storage.envelopes import (
+    OBSOLETE_ENVELOPES_KEY,
+    list_envelopes,
+    merge_envelopes,
+    remove_obsolete_envelopes,
 )
 from rokstad.storage.range_list import remove_seconds_before
 
@@ -95,6 +102,8 @@ def merge_records(summary: LinkSummary, records: Iterable[Record]) -> None:
             newest = summary.newest.get(record.stream_id)
             if record.second >= (newest.end if newest else horizon):
                 summary.newest[record.stream_id] = record
+        elif isinstance(record, Envelope):
+            merge_envelopes(summary, [record], horizon)
         elif isinstance(record, LogChunk):
             merge_chunks(summary, [record.header])
         else:
@@ -149,6 +158,7 @@ def copy_summary(summary: LinkSummary) -> LinkSummary:
         newest=summary.newest.copy(),
         chunks=summary.chunks.copy(),
         streams=summary.streams.copy(),
+        envelopes=summary.envelopes.copy(),
     )
 
 
@@ -159,6 +169,7 @@ def list_metadata_records(summary: LinkSummary) -> list[Record]:
         *summary.streams.values(),
         *summary.rates.values(),
         *summary.newest.values(),
+        *list_envelopes(summary),
         *(SeriesStart(address, start) for address, start in summary.series_starts.items()),
         *(LostRange(address, *lost) for address, ranges in summary.lost.items() for lost in ranges),
     ]
@@ -190,6 +201,8 @@ def _merge_state(summary: LinkSummary, record: StateRecord) -> None:
     summary.states[record.key] = record
     if record.key == HORIZON_KEY:
         _expire_seconds(summary, _decode_horizon(record))
+    if record.key in (HORIZON_KEY, OBSOLETE_ENVELOPES_KEY):
+        remove_obsolete_envelopes(summary, get_horizon(summary))
 
 
 def _rank_state(record: StateRecord) -> tuple[int, ...]:
