@@ -17,6 +17,7 @@ from rokstad.protocol.beacon import (
     Renewal,
     Token,
     compute_admission_id,
+    decode_beacon,
     encode_beacon,
     pack_context,
 )
@@ -53,7 +54,8 @@ def draw_terms(rng):
 
 
 def draw_plain_terms(rng):
-    kind, tag_bits = rng.choice([*GrantKind]), rng.choice([32, 45])
+    kinds = [kind for kind in GrantKind if kind != GrantKind.ENVELOPE]
+    kind, tag_bits = rng.choice(kinds), rng.choice([32, 45])
     match kind:
         case GrantKind.SYNDROME:
             return Terms(kind, tag_bits, rng.randrange(32))
@@ -202,6 +204,9 @@ def test_authentic_random_bytes_get_identical_answers(library):
             message = pack_context(second, session) + body
             mac = hashlib.blake2s(message, digest_size=8, key=OWN.beacon_key, person=b"beacon/5")
             payload = body + mac.digest()[:4]
+            decoded = decode_beacon(payload, OWN.beacon_key, OWN.rotation, second, session)
+            if decoded and any(each.terms.kind == GrantKind.ENVELOPE for each in decoded.grants):
+                payload = b"\0"  # The C sensor has no envelopes yet.
         expected, actual = map(run_second, sensors)
         assert actual == expected, payload.hex()
         accepted_count += actual[0]

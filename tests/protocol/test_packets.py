@@ -72,6 +72,7 @@ TERMS = st.one_of(
     build_terms(GrantKind.FRAGMENT, parameter=st.integers(0, 1)),
     *(build_terms(kind) for kind in FIXED_SIZES),
     *(build_terms(kind, tag_bits=tag_lengths) for kind in sorted(REPORT_KINDS)),
+    build_terms(GrantKind.ENVELOPE, tag_bits=tag_lengths),
 )
 
 
@@ -84,6 +85,11 @@ def draw_grant(draw):
         if span := draw(st.integers(0, 4)):
             end = GRID.get_boundary(address, end)
         start = end - (span * LENGTH or draw(st.integers(1, 4 * LENGTH)))
+    if terms.kind == GrantKind.ENVELOPE:
+        end = draw(st.just(0) | AGES.map(lambda age: SECOND - age))
+        start = (end or SECOND) - draw(st.integers(1, 259_000))
+        bounds = draw(st.none() | st.tuples(INTEGERS, INTEGERS))
+        return Grant(address, terms, size, start, end, delay=delay, bounds=bounds)
     offset = draw(st.integers(0, 20_000)) if terms.kind == GrantKind.FRAGMENT else 0
     return Grant(address, terms, size, start, end, offset, delay)
 

@@ -25,6 +25,8 @@ OFFSET_UNIT_BITS = 4
 _MAX_BLOCK_LENGTHS = 8
 # Nor is it longer than this, so that the size of its body fits `BODY_SIZE_BITS`.
 _MAX_BLOCK_SECONDS = 2400
+# An envelope covers at most the 72 hours that a flash holds.
+MAX_ENVELOPE_SECONDS = 72 * 3600
 # The size of the longest trailer.
 MAX_TRAILER_BYTES = 3
 # The size of a claim.
@@ -62,6 +64,7 @@ class GrantKind(enum.IntEnum):
     RATE_REPORT = 11
     # A cell that all displaced devices share, whatever their addresses.
     CLAIM = 12
+    ENVELOPE = 13
 
 
 # These kinds are answered with the first packet of a block.
@@ -74,11 +77,12 @@ FIRST_PACKET_MODES = {
 }
 BLOCK_KINDS = frozenset((*FIRST_PACKET_MODES, GrantKind.INCREMENT, GrantKind.FRAGMENT))
 FIXED_SIZES = {GrantKind.CALL: 1, GrantKind.CLAIM: CLAIM_BYTES}
-REPORT_KINDS = frozenset(GrantKind) - BLOCK_KINDS - FIXED_SIZES.keys()
-_TAG_MODES = FIRST_PACKET_MODES | dict.fromkeys(REPORT_KINDS, Mode.SELF_CONTAINED)
+_TAGGED_KINDS = frozenset(GrantKind) - BLOCK_KINDS - FIXED_SIZES.keys()
+REPORT_KINDS = _TAGGED_KINDS - {GrantKind.ENVELOPE}
+_TAG_MODES = FIRST_PACKET_MODES | dict.fromkeys(_TAGGED_KINDS, Mode.SELF_CONTAINED)
 # These kinds can have a trailer.
 TRAILER_KINDS = frozenset(FIRST_PACKET_MODES) - {GrantKind.INTRODUCTION}
-# The code in place of a kind that changes the tag lengths. The one before it is reserved.
+# The code in place of a kind that changes the tag lengths.
 _TAG_BITS_CODE = 14
 
 
@@ -99,7 +103,9 @@ class Terms(NamedTuple):
 class Grant(msgspec.Struct, frozen=True, gc=False):
     """Airtime for up to `size` bytes, `delay` seconds after the start of the beacon's second.
 
-    Only the kinds of a block have the seconds `[start, end)`, and only a fragment has an `offset`.
+    Only the kinds of a block and an envelope have the seconds `[start, end)`, and only a fragment
+    has an `offset`. An envelope whose `end` is 0 ends at its cell's second. One that has `bounds`
+    omits the samples below the first of these symbols, and those above the second.
     """
 
     address: int
@@ -109,6 +115,7 @@ class Grant(msgspec.Struct, frozen=True, gc=False):
     end: int = 0
     offset: int = 0
     delay: int = 0
+    bounds: Range | None = None
 
 
 def get_min_size(terms: Terms) -> int:
@@ -157,7 +164,7 @@ class GrantCoder:
         self._first_order = (sensor_count // self._length).bit_length() + 1
         self._distance_order = self._first_order - 1 if are_sparse else 0
         self._tag_bits = list(fields.DEFAULT_TAG_BITS)
-        self._delay = 0
+        self._delay, self._envelope_start = 0, second
         # The last range that a grant has stated, and the last length of each of the listed terms.
         self._range: Range | None = None
         self._lengths: dict[tuple[Terms, bool], int] = {}
@@ -234,6 +241,8 @@ class GrantCoder:
             writer.write_bits(grant.terms.profile, _RANGE_PROFILE_BITS)
         if terms.kind == GrantKind.FRAGMENT:
             writer.write_number(grant.offset, 4)
+        elif terms.kind == GrantKind.ENVELOPE:
+            self._write_envelope(writer, grant)
         self._position, self._delay = position, grant.delay
         self._remember_terms(key, grant.size)
 
@@ -260,11 +269,31 @@ class GrantCoder:
             )
         self._remember_terms(key, fields.validate_field("size", size, get_min_size(terms)))
         address = self._members[self._position % self._count][1]
+        if terms.kind == GrantKind.ENVELOPE:
+            return self._read_envelope(reader, Grant(address, terms, size, delay=self._delay))
         start, end = self._read_block(reader, key) if terms.kind in BLOCK_KINDS else (0, 0)
         if _has_own_profile(terms, has_range):
             terms = terms._replace(profile=reader.read_bits(_RANGE_PROFILE_BITS))
         offset = reader.read_number(4) if terms.kind == GrantKind.FRAGMENT else 0
         return Grant(address, terms, size, start, end, offset, self._delay)
+
+    def _write_envelope(self, writer: BitWriter, grant: Grant) -> None:
+        writer.write_signed(grant.start - self._envelope_start)
+        self._envelope_start = grant.start
+        writer.write_unary(bool(grant.end) + 2 * bool(grant.bounds), 3)
+        if grant.end:
+            writer.write_number(self._second - grant.end)
+        for symbol in grant.bounds or ():
+            fields.write_symbol(writer, symbol)
+
+    def _read_envelope(self, reader: BitReader, grant: Grant) -> Grant:
+        start = self._envelope_start = self._envelope_start + reader.read_signed()
+        has_bounds, has_end = divmod(reader.read_unary(3), 2)
+        end = self._second - reader.read_number() if has_end else self._second + grant.delay
+        fields.validate_field("length", end - start, 1, MAX_ENVELOPE_SECONDS)
+        fields.validate_field("distance", self._second - start, 1, _MAX_DISTANCE_SECONDS)
+        bounds = (fields.read_symbol(reader), fields.read_symbol(reader)) if has_bounds else None
+        return msgspec.structs.replace(grant, start=start, end=end * has_end, bounds=bounds)
 
     def _get_block(self, position: int) -> Range:
         """Return the block of one block length that ends at the boundary of `position`."""

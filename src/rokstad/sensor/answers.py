@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from rokstad.arrays import IntArray
 from rokstad.codec.hash_tree import Layout, encode_lane
 from rokstad.codec.quantizer import MISSING, OVERWRITTEN
-from rokstad.protocol import reports, uplink
+from rokstad.protocol import envelopes, reports, uplink
 from rokstad.protocol.bodies import encode_body
 from rokstad.protocol.grants import BLOCK_KINDS, FIRST_PACKET_MODES, REPORT_KINDS, Grant, GrantKind
 from rokstad.protocol.rates import Mode, Rate
@@ -39,6 +39,9 @@ class AnswerEncoder:
                 return self._encode_granted_block(grant, second, symbols, settings.rate)
             if kind not in FIRST_PACKET_MODES:
                 return None
+        elif kind == GrantKind.ENVELOPE:
+            if payload := self._encode_envelope(grant, second, settings):
+                return payload
         elif kind in REPORT_KINDS and (payload := self._encode_report(grant, second, settings)):
             return payload
         bounds, is_displaced = self._flash.bounds, settings.admission == Admission.DISPLACED
@@ -106,6 +109,15 @@ class AnswerEncoder:
         newest = self._flash.read_block(second, second + 1)
         symbol = MISSING if newest is None else newest.item()
         return uplink.encode_trailer(second, symbol, symbols.item(-1))
+
+    def _encode_envelope(self, grant: Grant, second: int, settings: Settings) -> bytes | None:
+        start, end = envelopes.get_envelope_range(grant, second)
+        if (symbols := self._flash.read_block(start, end)) is None:
+            return None
+        report = envelopes.create_envelope(start, symbols, grant.bounds)
+        tag = envelopes.compute_envelope_tag(self.identity, second, settings.session, grant, report)
+        payload = envelopes.encode_envelope(report, tag, grant.terms.tag_bits)
+        return payload if len(payload) <= grant.size else None
 
     def _encode_report(self, grant: Grant, second: int, settings: Settings) -> bytes | None:
         terms = grant.terms

@@ -22,8 +22,9 @@ from rokstad.protocol.beacon import (
     decode_beacon,
 )
 from rokstad.protocol.duty_cycle import DutyCredit
+from rokstad.protocol.envelopes import get_envelope_range
 from rokstad.protocol.fields import get_min_packet_size
-from rokstad.protocol.grants import BLOCK_KINDS, FIRST_PACKET_MODES, Grant, GrantKind
+from rokstad.protocol.grants import BLOCK_KINDS, FIRST_PACKET_MODES, Grant, GrantKind, Terms
 from rokstad.protocol.link import MICROSECONDS, Packet, RadioBudget
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import INITIAL_RATE, NO_LIMITS, Rate, Session
@@ -224,6 +225,11 @@ class Sensor:
             payload = None
             if grant.terms.kind in FIRST_PACKET_MODES:
                 payload = self._substitute_alert(start_us, grant.size)
+            elif grant.terms.kind == GrantKind.ENVELOPE and self._is_withheld(
+                *get_envelope_range(grant, beacon_second)
+            ):
+                call = Grant(grant.address, Terms(GrantKind.CALL), 1)
+                payload = self._encoder.encode_answer(call, beacon_second, self.settings)
             payload = payload or self._encoder.encode_answer(grant, beacon_second, self.settings)
             if payload and (packet := self._create_packet(start_us, payload)):
                 packets.append(packet)
