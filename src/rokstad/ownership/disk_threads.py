@@ -13,7 +13,7 @@ from functools import partial
 
 import structlog
 
-from rokstad.replication.disk import DiskOperation, WriteOperation
+from rokstad.replication.disk import DiskOperation, FileOperation, WriteOperation
 from rokstad.storage.store import Store
 
 _SLOW_WRITE_SECONDS = 5.0
@@ -22,6 +22,8 @@ _SLOW_WRITE_SECONDS = 5.0
 _BLOCKING_TIMEOUT_SECONDS = 0.003
 # After a timeout, the event loop does not block for this many writes.
 _NON_BLOCKING_WRITE_COUNT = 4
+# The pieces of a copied segment are written while other segments are being synced.
+_FILE_WRITER_COUNT = 4
 
 # `PyDLL` keeps the GIL during the call.
 _get_current_cpu = ctypes.PyDLL(None).sched_getcpu if sys.platform == "linux" else None
@@ -29,7 +31,7 @@ _logger = structlog.get_logger()
 
 
 class DiskThreads:
-    """One thread writes and one reads. Use this on the event loop only.
+    """One thread writes the log, one reads, and a few write files. Use this on the event loop only.
 
     `finish_operation` is called either by `start_operation` or by a callable passed to
     `queue_input`. An unexpected exception of a thread is raised there.
@@ -45,6 +47,7 @@ class DiskThreads:
         self._queue_input = queue_input
         self._writer = ThreadPoolExecutor(1, thread_name_prefix="writer")
         self._reader = ThreadPoolExecutor(1, thread_name_prefix="reader")
+        self._file_writers = ThreadPoolExecutor(_FILE_WRITER_COUNT, thread_name_prefix="copier")
         self._writer_id = self._writer.submit(threading.get_native_id).result()
         self._writer_cpu = -1
         self._non_blocking_count = 0
@@ -62,6 +65,7 @@ class DiskThreads:
         """Wait for the operations in progress, so that the store can be closed."""
         self._writer.shutdown()
         self._reader.shutdown()
+        self._file_writers.shutdown()
 
     def start_operation(self, operation: DiskOperation, *, may_block: bool) -> None:
         """Execute `operation`. With `may_block`, a fast write is finished before this returns."""
@@ -72,6 +76,8 @@ class DiskThreads:
             if may_block and self._wait_for_write(future):
                 self._handle_result(operation, future)
                 return
+        elif isinstance(operation, FileOperation) and operation.is_write:
+            future = self._file_writers.submit(operation.execute_on, self._store)
         else:
             future = self._reader.submit(operation.execute_on, self._store)
         loop = asyncio.get_running_loop()
@@ -110,4 +116,7 @@ class DiskThreads:
                     _logger.info("disk_writes_resumed")
                 else:
                     _logger.error("disk_write_failed", error=error)
+        elif isinstance(operation, FileOperation) and operation.errors:
+            error = str(operation.errors[operation.link])
+            _logger.warning("segment_copy_failed", link=operation.link, error=error)
         self._finish_operation(operation)

@@ -7,15 +7,16 @@ Write callbacks run in submission order.
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from typing import Any, Generic, TypeVar
 
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LogChunk, StateRecord
 from rokstad.storage.batches import BlockBatch, PackedRecord
 from rokstad.storage.coverage import SensorRange
-from rokstad.storage.errors import StorageError
+from rokstad.storage.errors import StorageError, translate_os_errors
 from rokstad.storage.identities import IdentityMap
 from rokstad.storage.store import Store
 
@@ -29,6 +30,7 @@ _WRITE_BYTES = 600
 _RECORD_BYTES = 200
 
 WriteCallback = Callable[[bool], None]
+_Result = TypeVar("_Result")
 
 
 @dataclass(eq=False)
@@ -99,7 +101,32 @@ class ReadOperation:
             self.callback(self.blocks, self.chunks)
 
 
-DiskOperation = WriteOperation | ReadOperation
+@dataclass(eq=False)
+class FileOperation(Generic[_Result]):
+    """A call of `function` on the files of the archive. `callback` gets None if it fails.
+
+    Reads keep their order with `ReadOperation`. Writes run concurrently, and delay no transaction.
+    """
+
+    link: str
+    function: Callable[[Store], _Result]
+    callback: Callable[[_Result | None], None]
+    is_write: bool
+    result: _Result | None = None
+    errors: dict[str, Exception] = field(default_factory=dict)
+
+    def execute_on(self, store: Store) -> None:
+        try:
+            with translate_os_errors():
+                self.result = self.function(store)
+        except StorageError as error:
+            self.errors[self.link] = error
+
+    def run_callbacks(self) -> None:
+        self.callback(self.result)
+
+
+DiskOperation = WriteOperation | ReadOperation | FileOperation[Any]
 
 
 class DiskQueue:
@@ -111,7 +138,10 @@ class DiskQueue:
         # While this is set, no write starts.
         self.is_held = False
         self._next_write = WriteOperation()
-        self._reads: deque[ReadOperation] = deque()
+        self._reads: deque[ReadOperation | FileOperation[Any]] = deque()
+        self._queued_file_writes: list[FileOperation[Any]] = []
+        # By link: the number of file writes that are queued or in progress.
+        self._file_write_counts = Counter[str]()
         self._active_write: WriteOperation | None = None
         self._is_reading = False
         self._now = 0.0
@@ -121,9 +151,10 @@ class DiskQueue:
         self._now = now
 
     def has_pending_write(self, link: str) -> bool:
-        """Return whether a write of records or an epoch of `link` is queued or in progress."""
+        """Return whether a write of records, an epoch or a file of `link` has yet to complete."""
         writes = (self._active_write, self._next_write)
-        return any(write is not None and link in write.records for write in writes)
+        has_records = any(write is not None and link in write.records for write in writes)
+        return has_records or self._file_write_counts[link] > 0
 
     def submit_write(
         self,
@@ -161,13 +192,19 @@ class DiskQueue:
         if self._next_write.callbacks:
             self._next_write.deadline = self._now
 
-    def submit_read(self, read: ReadOperation) -> None:
+    def submit_read(self, read: ReadOperation | FileOperation[Any]) -> None:
         if len(self._reads) < _MAX_QUEUED_READS:
             self._reads.append(read)
 
+    def submit_file_write(self, write: FileOperation[Any]) -> None:
+        """The caller bounds the number of these, whose callbacks always run."""
+        self._queued_file_writes.append(write)
+        self._file_write_counts[write.link] += 1
+
     def start_operations(self) -> list[DiskOperation]:
-        """Return the operations to execute now: at most one write and one read."""
-        operations: list[DiskOperation] = []
+        """Return the operations to execute now: at most one transaction and one read."""
+        operations: list[DiskOperation] = [*self._queued_file_writes]
+        self._queued_file_writes.clear()
         if self._next_write.deadline <= self._now and not (self._active_write or self.is_held):
             operations.append(self._next_write)
             self._active_write, self._next_write = self._next_write, WriteOperation()
@@ -180,6 +217,8 @@ class DiskQueue:
         """Continue the work that waited for the executed `operation`."""
         if isinstance(operation, WriteOperation):
             self._active_write = None
+        elif isinstance(operation, FileOperation) and operation.is_write:
+            self._file_write_counts[operation.link] -= 1
         else:
             self._is_reading = False
         operation.run_callbacks()

@@ -113,6 +113,10 @@ class Archive:
             if self.record_damage(catalog, segment):
                 raise
 
+    def open_reader(self, catalog: Catalog, segment: Segment) -> SegmentReader:
+        """Return the reader of `segment`, or raise `DamagedDataError` without recording it."""
+        return self._open_reader(catalog.directory, segment.name)
+
     def verify_segment(self, segment: Segment, now: float) -> None:
         """Read every byte of `segment` from the disk. Damage is recorded, then raised."""
         catalog = self.get_catalog(segment.link)

@@ -87,8 +87,13 @@ class Catalog:
         """Return the segments whose period intersects `[start, end)`."""
         return [item for item in self.segments.values() if item.start < end and item.end > start]
 
-    def install_segment(self, segment: Segment, source_directory: Path) -> bool:
-        """Move the synced files of `segment` here. Return False if the link has been dropped."""
+    def install_segment(
+        self, segment: Segment, source_directory: Path, *, writes_manifest: bool = True
+    ) -> bool:
+        """Move the synced files of `segment` here. Return False if the link has been dropped.
+
+        A copy of a whole archive omits the manifest, whose size grows with each segment.
+        """
         with self._lock:
             if self._is_detached:
                 return False
@@ -96,7 +101,9 @@ class Catalog:
             for path in list_segment_paths(source_directory, segment.name):
                 path.rename(self.directory / path.name)
             sync_path(self.directory)
-            self._publish_segments(self.segments | {segment.name: segment})
+            self.segments = self.segments | {segment.name: segment}
+            if writes_manifest:
+                self._publish_segments(self.segments)
             return True
 
     def remove_segments(self, names: Sequence[str], *, is_synced: bool = False) -> None:

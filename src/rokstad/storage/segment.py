@@ -7,10 +7,12 @@ the segment.
 """
 
 import functools
+import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pyarrow as pa
 
 from rokstad.protocol.ranges import Range
@@ -103,6 +105,12 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
             return int(decode_table(self.stored_coverage, self.start).streams[-1]) + 1
         return max((addresses[-1][1] for addresses, _ in self.coverage), default=0)
 
+    def decode_coverage(self) -> RangeTable:
+        """Return `coverage` as a table."""
+        if isinstance(stored := self.stored_coverage, bytes):
+            return decode_table(stored, self.start)
+        return RangeTable.from_coverage(unpack_coverage(stored))
+
     def has_tile(self, tile: Tile) -> bool:
         """Return whether `coverage` intersects `tile`."""
         first_address, hour = tile
@@ -129,6 +137,12 @@ class SegmentIndex(msgspec.Struct, frozen=True):
 @functools.lru_cache(maxsize=32)
 def _decode_coverage(data: bytes, start: int) -> PackedCoverage:
     return pack_coverage(decode_table(data, start).build_coverage())
+
+
+def create_segment_name(start: int, end: int) -> str:
+    """Return a name for a segment of `[start, end)` that no other segment has had."""
+    first_hour = np.datetime64(start // HOUR_SECONDS, "h")
+    return f"{first_hour}_{(end - start) // HOUR_SECONDS}h_{secrets.token_hex(6)}"
 
 
 def list_segment_paths(directory: Path, name: str) -> list[Path]:

@@ -1,7 +1,6 @@
 """Creation of a segment's files, with one tile in memory at a time."""
 
 import itertools
-import secrets
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
@@ -17,7 +16,7 @@ from rokstad.arrays import IntArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.storage.checksums import compute_file_checksums, write_document
-from rokstad.storage.coverage import HOUR_SECONDS, Coverage, SensorRange, pack_coverage
+from rokstad.storage.coverage import Coverage, SensorRange, pack_coverage
 from rokstad.storage.errors import StorageError
 from rokstad.storage.files import sync_path
 from rokstad.storage.pages import list_page_offsets
@@ -36,6 +35,7 @@ from rokstad.storage.segment import (
     Segment,
     SegmentIndex,
     Tile,
+    create_segment_name,
     list_segment_paths,
     list_tile_runs,
     list_tiles,
@@ -64,8 +64,7 @@ def write_segment(directory: Path, plan: SegmentPlan, read_tile: TileSource, now
     error_bounds = [sensor.error_bound for sensor in sensors]
     if (address := max(coverage)) >= len(sensor_ids):
         raise StorageError(f"the inventory has no sensor for {link=}, {address=}")
-    first_hour = np.datetime64(start // HOUR_SECONDS, "h")
-    name = f"{first_hour}_{(end - start) // HOUR_SECONDS}h_{secrets.token_hex(6)}"
+    name = create_segment_name(start, end)
     readings_path, rollups_path, index_path = list_segment_paths(directory, name)
     tile_checksums: dict[Tile, int] = {}
     rollup_addresses: list[Range] = []

@@ -18,6 +18,7 @@ from rokstad.storage.alarm_log_migration import list_segment_files, read_segment
 from rokstad.storage.archive import Archive
 from rokstad.storage.batches import BlockBatch, PackedRecord, compute_address_mask, pack_records
 from rokstad.storage.buffer import MAX_READ_SYMBOLS, ReadBuffer, require_complete
+from rokstad.storage.catalog import Catalog
 from rokstad.storage.coverage import (
     MAX_SECOND,
     MIN_SECOND,
@@ -36,6 +37,7 @@ from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, MetadataEntry, Re
 from rokstad.storage.packed_summary import PackedSummary
 from rokstad.storage.private_files import write_private_file
 from rokstad.storage.salvage import salvage_entries
+from rokstad.storage.segment import Segment
 from rokstad.storage.stored_link import StoredLink
 from rokstad.storage.summary import (
     list_metadata_records,
@@ -160,6 +162,38 @@ class Store:
             if entries:
                 self.log.append_entries(entries)
                 self._apply_entries(entries)
+
+    def install_segment(self, catalog: Catalog, segment: Segment, source_directory: Path) -> bool:
+        """Add a segment of another store, and remove those of which it has every second.
+
+        Its files must be synced. Returns False if the link of `catalog` has been dropped.
+        """
+        link, covered = segment.link, segment.decode_coverage()
+        with self._track_rebuild(link):
+            # A later listing could include a compaction of `segment`, which then replaces it.
+            redundant_names = [
+                each.name
+                for each in catalog.find_segments(segment.start, segment.end)
+                if not each.decode_coverage().subtract_table(covered).range_count
+            ]
+            if not catalog.install_segment(segment, source_directory, writes_manifest=False):
+                return False
+            with self._state_lock:
+                if link not in self._rebuild_entries:
+                    return False
+                self._links[link].add_coverage(covered)
+            catalog.remove_segments(redundant_names)
+        self._build_summary(link)
+        return True
+
+    def write_lost_period(self, link: str, start: int, data: bytes) -> bool:
+        """Sync lost ranges, encoded as in `Period.lost`. Return False if `link` is not stored."""
+        with self._write_lock:
+            if is_stored := link in self._links:
+                entries = [MetadataEntry(link, NO_EPOCH, [], {start: data})]
+                self.log.append_entries(entries)
+                self._apply_entries(entries)
+            return is_stored
 
     def import_segment_files(self, directory: Path) -> list[Path]:
         """Store the alarm log files of the store in `directory` as chunks, and return the paths."""

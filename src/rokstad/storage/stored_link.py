@@ -53,6 +53,7 @@ class StoredLink:
         "_unmerged_headers",
         "_unmerged_record_count",
         "_unmerged_records",
+        "_unmerged_tables",
         "epoch",
         "is_merge_due",
         "newest_second",
@@ -104,7 +105,8 @@ class StoredLink:
         has_new_horizon = self.get_horizon() != self._merged_horizon
         if has_new_horizon:
             self._expire_seconds()
-        if has_new_horizon or self._unmerged_headers or self._unmerged_record_count:
+        has_new_blocks = self._unmerged_headers or self._unmerged_tables
+        if has_new_horizon or has_new_blocks or self._unmerged_record_count:
             self._merge_ranges(self._list_unmerged_blocks(), self._merge_records(has_new_horizon))
             self._clear_backlog()
         if chunk_headers is not None and chunk_headers != self._chunk_headers:
@@ -134,6 +136,12 @@ class StoredLink:
             self._add_batch(entry.batch)
         elif isinstance(entry, MetadataEntry):
             self._add_metadata(entry)
+
+    def add_coverage(self, covered: RangeTable) -> None:
+        """Account for the seconds of a segment that did not come from this store's log."""
+        self._entry_count += 1
+        self._unmerged_tables += (covered,)
+        self.newest_second = max(self.newest_second, int(covered.ends.max()))
 
     def _add_batch(self, batch: BlockBatch) -> None:
         if (headers := self._unmerged_headers.get(batch.hour)) is None:
@@ -179,12 +187,13 @@ class StoredLink:
     def _clear_backlog(self) -> None:
         self.is_merge_due = False
         self._unmerged_headers: dict[int, CompressedRows] = {}
+        self._unmerged_tables: tuple[RangeTable, ...] = ()
         # The elements of a MessagePack array.
         self._unmerged_records = CompressedRows(1)
         self._unmerged_record_count = 0
 
     def _list_unmerged_blocks(self) -> RangeTable:
-        tables = []
+        tables = list(self._unmerged_tables)
         for hour, headers in self._unmerged_headers.items():
             columns = BlockTable.from_headers(headers.decompress_rows()).columns[:3]
             tables.append(RangeTable.from_columns(*columns).clip_seconds(hour, hour + HOUR_SECONDS))
