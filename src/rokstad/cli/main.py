@@ -24,6 +24,7 @@ _COMMANDS_BY_TOPIC = {
         "status": "status:show_status",
         "export": "readings:export_readings",
         "tail": "readings:follow_readings",
+        "extremes": "extremes:list_extremes",
         "alarm": "alarms:alarm_app",
         "drift": "drift:drift_app",
         "instrument": "instruments:instrument_app",

@@ -25,6 +25,7 @@ from rokstad.client.settings import load_client_settings
 from rokstad.client.tables import (
     DEPARTURE_SCHEMA,
     DRIFT_POINT_SCHEMA,
+    EXTREMES_SCHEMA,
     GAP_SCHEMA,
     LATEST_SCHEMA,
     SENSOR_SCHEMA,
@@ -32,6 +33,7 @@ from rokstad.client.tables import (
 )
 from rokstad.delivery import views
 from rokstad.delivery.annotations import AnnotationType
+from rokstad.delivery.extreme_views import ExtremesList, ExtremesOrder
 from rokstad.delivery.packed_readings import (
     PACKED_SCHEMA,
     PACKING_HEADER,
@@ -273,9 +275,6 @@ class Client:
     def get_latest(self, **selectors: Unpack[Selectors]) -> pa.Table:
         """Return each sensor's newest verified reading and its age in seconds."""
         body = self._get_json("latest", views.LatestList, build_parameters(selectors))
-        for reading in body.readings:
-            if isinstance(reading.value, str):
-                reading.value = float(reading.value)
         return build_table(body.readings, LATEST_SCHEMA)
 
     def get_gaps(
@@ -284,6 +283,19 @@ class Client:
         """Return the undecoded and lost ranges within `[start, end)`."""
         body = self._get_json("gaps", views.GapList, build_parameters(selectors, start, end))
         return build_table(body.gaps, GAP_SCHEMA)
+
+    def get_extremes(
+        self,
+        *,
+        start: Time = None,
+        end: Time = None,
+        order: ExtremesOrder = "excursion",
+        **selectors: Unpack[Selectors],
+    ) -> pa.Table:
+        """Return each sensor's extremes and change of level in `[start, end)`, largest first."""
+        parameters = build_parameters(selectors, start, end) | {"order": order}
+        body = self._get_json("extremes", ExtremesList, parameters)
+        return build_table(body.extremes, EXTREMES_SCHEMA)
 
     def get_installations(self, **selectors: Unpack[Selectors]) -> list[InstallationView]:
         """Return each sensor's installations in time order, with the log of their changes."""

@@ -55,6 +55,13 @@ GAP_SCHEMA = pa.schema(
         "state": pa.string(),
     }
 )
+EXTREMES_SCHEMA = pa.schema(
+    dict.fromkeys(("sensor_id", "dam", "link", "kind", "unit", "state"), pa.string())
+    | dict.fromkeys(("start", "end", "baseline_at", "last_at"), TIMESTAMP_TYPE)
+    | dict.fromkeys(("min", "max", "baseline", "last", "excursion", "change"), pa.float64())
+    | dict.fromkeys(("pending_seconds", "lost_seconds"), pa.int64())
+    | {"error_bound": pa.float64(), "position": pa.list_(pa.float64())}
+)
 DEPARTURE_SCHEMA = pa.schema(
     {
         "sensor_id": pa.string(),
@@ -74,4 +81,10 @@ DRIFT_POINT_SCHEMA = pa.schema(
 
 def build_table(rows: Sequence[object], schema: pa.Schema) -> pa.Table:
     """Return a table of the attributes of `rows` that `schema` names."""
-    return pa.table([[getattr(row, name) for row in rows] for name in schema.names], schema=schema)
+    columns = []
+    for field in schema:
+        values = [getattr(row, field.name) for row in rows]
+        if pa.types.is_floating(field.type):  # JSON has the infinities as strings.
+            values = [None if value is None else float(value) for value in values]
+        columns.append(values)
+    return pa.table(columns, schema=schema)

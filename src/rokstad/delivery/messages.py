@@ -89,6 +89,8 @@ class GatherRequest(_Message):
     checksums: dict[str, int] = {}
     # Whether extents include excluded readings.
     is_device_query: bool = False
+    # By link and address: the seconds whose readings extremes omit.
+    flagged: dict[str, dict[int, list[Range]]] = {}
 
 
 class SensorReport(_Message):

@@ -8,13 +8,16 @@ from contextlib import suppress
 import structlog
 
 from rokstad.context.node_context import NodeContext
+from rokstad.delivery.extremes import list_needed_envelopes
 from rokstad.errors import UnavailableError
 from rokstad.node.backup_records import list_superseded_backups
 from rokstad.node.retention import PREVIEW_RETENTION, RetentionPreview, preview_retention
 from rokstad.node.store_identities import find_highest_address
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.processes import run_concurrently
+from rokstad.series.stored import StoredSeries
 from rokstad.storage.archiver import Archiver
+from rokstad.storage.envelopes import OBSOLETE_ENVELOPES_KEY, plan_obsolescence
 from rokstad.storage.files import acquire_deletion_lock
 from rokstad.storage.identities import Identities
 from rokstad.storage.policy import plan_horizon
@@ -107,7 +110,21 @@ class MaintenanceService:
             await asyncio.sleep(_PASS_INTERVAL_SECONDS)
             for link in list(self._data_plane.owned_links):
                 await self._advance_horizon(link)
+                await self._remove_envelopes(link)
         raise self._context.store.log.database.fatal_error
+
+    async def _remove_envelopes(self, link: str) -> None:
+        owned = self._data_plane.owned_links.get(link)
+        if not (owned and owned.has_read_quorum and owned.summary.envelopes):
+            return
+        needed = [
+            envelope
+            for sensor in owned.sensors
+            for envelope in list_needed_envelopes(StoredSeries(sensor, owned.summary))
+        ]
+        if value := plan_obsolescence(owned.summary, needed):
+            with suppress(UnavailableError):
+                await self._data_plane.write_state(link, OBSOLETE_ENVELOPES_KEY, value)
 
     async def _advance_horizon(self, link: str) -> None:
         retention_days = self._context.configuration.retention_days

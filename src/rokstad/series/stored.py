@@ -15,7 +15,7 @@ import msgspec
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
-from rokstad.protocol.records import LinkSummary
+from rokstad.protocol.records import Envelope, LinkSummary, NewestReading
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.series.register import get_source, has_bounds, has_ended, has_unsealed_gaps
 from rokstad.storage.coverage import Coverage, clip_ranges
@@ -72,6 +72,7 @@ class StoredSeries:
         self._stored = summary.covered.get(stream_id, [])
         self._lost = summary.lost.get(stream_id, [])
         self._newest = summary.newest.get(stream_id)
+        self._envelopes = summary.envelopes.get(stream_id, ())
         self._recovered = sensor.recovered_ranges
         self._has_late_upload = LATE_UPLOAD_KEY in summary.states
         self._sealed_gaps: tuple[Range, ...] = ()
@@ -127,6 +128,15 @@ class StoredSeries:
         if not self.sensor.is_end_unsealed:
             add_range(outside, self.end, MAX_SECOND)
         return intersect_ranges(self._stored, outside)
+
+    def list_envelopes(self) -> list[Envelope]:
+        """Return the stored envelopes that have only seconds of the series."""
+        return [each for each in self._envelopes if self._includes_range(each.start, each.end)]
+
+    def get_newest_reading(self) -> NewestReading | None:
+        """Return the series' last reading that arrived ahead of its block."""
+        newest = self._newest
+        return newest if newest and self._includes_range(newest.start, newest.end) else None
 
     def clamp_to_start(self, second: int) -> int:
         """Return the first second from `second` on that the series has, or may have."""
@@ -215,6 +225,10 @@ class StoredSeries:
     def estimate_start(self) -> int:
         """Return the second that stands for a prefix of unknown length."""
         return max(self._find_known_start() - 1, self.horizon)
+
+    def _includes_range(self, start: int, end: int) -> bool:
+        is_installed = self.start <= start and end <= self.end
+        return is_installed and not clip_ranges(self._sealed_gaps, start, end)
 
     def _list_lost_readings(
         self, stored: Sequence[Range], start: int = MIN_SECOND, end: int = MAX_SECOND

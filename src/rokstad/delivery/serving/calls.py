@@ -13,6 +13,7 @@ import msgspec
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery import messages
+from rokstad.delivery.extremes import ExtremesReport
 from rokstad.delivery.health import NodeHealth
 from rokstad.delivery.reader import PlannedRead
 from rokstad.errors import UnavailableError
@@ -42,6 +43,7 @@ PLANNED_READ = Call("delivery/1/planned-read", PlannedRead, bytes, is_bulk=True)
 READ_PROGRESS = Call("delivery/1/read-progress", int, int)
 EXTENTS = Call("delivery/2/extents", messages.GatherRequest, dict[str, dict[int, Range]])
 GAPS = Call("delivery/3/gaps", messages.GatherRequest, dict[str, list[GapReport]])
+EXTREMES = Call("delivery/1/extremes", messages.GatherRequest, dict[str, dict[int, ExtremesReport]])
 LATEST = Call(
     "delivery/2/latest", messages.GatherRequest, dict[str, dict[int, messages.LatestReport]]
 )

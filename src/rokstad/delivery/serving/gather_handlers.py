@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Iterable
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery import reader
+from rokstad.delivery.extremes import ExtremesReport, LinkExtremes
 from rokstad.delivery.messages import (
     GatherRequest,
     LatestReport,
@@ -50,6 +51,7 @@ class GatherHandlers:
         self._workers = workers
         calls.EXTENTS.register_handler(context.transport, self._answer_extents)
         calls.GAPS.register_handler(context.transport, self._answer_gaps)
+        calls.EXTREMES.register_handler(context.transport, self._answer_extremes)
         calls.LATEST.register_handler(context.transport, self._answer_latest)
         calls.SENSORS.register_handler(context.transport, self._answer_sensors)
         calls.NODE.register_handler(context.transport, self._answer_node)
@@ -70,6 +72,23 @@ class GatherHandlers:
             bounds = request.start, request.end, served.estimate_second()
             gaps[link] = [gap for each in installations for gap in each.list_gaps(*bounds)]
         return gaps
+
+    async def _answer_extremes(
+        self, request: GatherRequest
+    ) -> dict[str, dict[int, ExtremesReport]]:
+        reports = {}
+        async for link, served, installations in self._iterate_sealed(request):
+            extremes = LinkExtremes((request.start, request.end), served.estimate_second())
+            flagged = request.flagged.get(link, {})
+            for series in installations:
+                extremes.add_installation(series, flagged.get(series.sensor.address, ()))
+            while plans := extremes.plan_reads():
+                arguments = self._context.store, link, plans
+                extremes.examine_symbols(
+                    await self._workers.run_function(reader.read_symbols, *arguments)
+                )
+            reports[link] = extremes.build_reports()
+        return reports
 
     async def _answer_latest(self, request: GatherRequest) -> dict[str, dict[int, LatestReport]]:
         return {

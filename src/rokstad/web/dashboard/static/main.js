@@ -24,6 +24,7 @@ import { attachTimeZoneSelect } from "./time-zone-select.js";
 import { createAlarmsView } from "./views/alarms.js";
 import { createCompareView } from "./views/compare.js";
 import { createDamView } from "./views/dam.js";
+import { createExtremesView } from "./views/extremes.js";
 import { createFleetView } from "./views/fleet.js";
 import { createLinksView, createLinkView } from "./views/link.js";
 import { createNodesView } from "./views/nodes.js";
@@ -36,6 +37,7 @@ const OUTDATED_AFTER_MS = 20000;
 const VIEW_CONSTRUCTORS = {
   fleet: createFleetView,
   dam: createDamView,
+  extremes: createExtremesView,
   link: createLinkView,
   links: createLinksView,
   sensor: createSensorView,

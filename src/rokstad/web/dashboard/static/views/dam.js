@@ -1,10 +1,11 @@
 import { countAlarms, createAlarmList } from "../alarm-list.js";
 import { createAnnotationList } from "../annotations.js";
 import { getResource } from "../api.js";
-import { createButton, createCaption, createHeading } from "../dom.js";
+import { createButton, createCaption, createElement, createHeading } from "../dom.js";
 import { formatCount } from "../format.js";
 import { createLinkList } from "../link-list.js";
 import { openReportForm } from "../report-form.js";
+import { formatRoute } from "../route.js";
 import { createSensorList, loadSensors } from "../sensor-list.js";
 import { createSensorMap } from "../sensor-map.js";
 
@@ -34,7 +35,14 @@ export function createDamView(dam) {
   const panels = [map, alarmList, linkList, sensorList, notes].map(({ element }) => element);
   return {
     elements: [
-      createHeading(dam, caption, createButton("Report…", () => openReportForm(dam))),
+      createHeading(
+        dam,
+        caption,
+        createElement("div.toolbar", {}, [
+          createButton("What moved?", () => location.assign(formatRoute("extremes", dam))),
+          createButton("Report…", () => openReportForm(dam)),
+        ]),
+      ),
       ...panels,
     ],
     async refresh(fleet) {
