@@ -6,7 +6,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
-from rokstad.formats.scenario import BackhaulOutage, load_scenario
+from rokstad.formats.scenario import BackhaulOutage, RadioOutage, load_scenario
 from rokstad.simulation.live.verification import verify_readings
 from rokstad.simulation.simulate import simulate_scenario
 from rokstad.simulation.synthetic.generator import generate_scenario
@@ -52,6 +52,20 @@ def test_outage_costs_few_bits_and_no_recovery_with_an_edge(scenario, tmp_path):
         and OUTAGE_START + 2 < time.timestamp() - scenario.start < OUTAGE_END
         for name, time in zip(acks["sensor_id"], acks["acknowledged_at"], strict=True)
     )
+
+
+def test_an_edge_collects_and_uploads_the_envelopes_after_a_radio_outage(scenario, tmp_path):
+    events = *scenario.events, RadioOutage("link-000", OUTAGE_START + 100, OUTAGE_END - 1020)
+    simulate_scenario(dataclasses.replace(scenario, events=events), tmp_path)
+    envelopes = pq.read_table(tmp_path / "envelopes.parquet").to_pylist()
+    truth = pq.read_table(scenario.path.with_name("readings.parquet"))
+    assert len({each["sensor_id"] for each in envelopes}) == 40
+    for each in envelopes:
+        start, end = (int(each[name].timestamp()) - scenario.start for name in ("start", "end"))
+        samples = truth[each["sensor_id"]].to_numpy()[start:end]
+        actual = [each["min"], each["max"], each["last"]]
+        np.testing.assert_allclose(actual, [samples.min(), samples.max(), samples[-1]], 0, 0.05)
+    assert sum(each["end"].timestamp() < scenario.start + OUTAGE_END for each in envelopes) >= 35
 
 
 def test_without_an_edge_the_backlog_crosses_the_radio(scenario, tmp_path):

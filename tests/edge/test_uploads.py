@@ -19,7 +19,7 @@ from rokstad.ownership.edge_uploads import (
 from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, compute_identity, merge_chunks
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Block, LinkSummary, NewestReading, SeriesStart
+from rokstad.protocol.records import Block, Envelope, LinkSummary, NewestReading, SeriesStart
 from rokstad.storage.summary import merge_records
 
 SENSOR = SensorInfo("s", "dam", "link", "strain", address=0)
@@ -58,6 +58,14 @@ def test_installation_that_has_ended_or_begun_meanwhile_cuts_the_upload():
     assert select_new_records(chunk, [sensor], create_summary()) == (expected, [])
 
 
+def test_only_an_envelope_of_missing_seconds_within_the_installation_is_stored():
+    ranges = (105, 120), (110, 120), (115, 130), (125, 131)
+    envelopes = [Envelope(0, start, end, 1, 3, 2, end - 1, True) for start, end in ranges]
+    sensor = replace(SENSOR, valid_from=110, valid_until=130)
+    summary = create_summary(create_block(110, 120))
+    assert select_new_records(create_chunk(*envelopes), [sensor], summary) == ([envelopes[2]], [])
+
+
 @pytest.mark.parametrize("change", [{"sensor_id": "other"}, {"error_bound": 0.5}])
 def test_readings_of_another_installation_at_the_address_are_not_stored(change):
     chunk = create_chunk(create_block(100, 140), sensor=replace(SENSOR, **change))
@@ -88,6 +96,9 @@ def test_first_device_of_an_address_is_bound_with_its_readings():
         NewestReading(0, 100, ABSENT),
         NewestReading(0, 100, 1 << 63),
         SeriesStart(0, -(1 << 50)),
+        Envelope(0, 100, 110, 5, 3, 4, 109, True),
+        Envelope(0, 100, 110, 3, ABSENT, 4, 109, True),
+        Envelope(0, 100, 110, 3, 5, 4, 110, True),
     ],
 )
 def test_invalid_record_is_refused(record):

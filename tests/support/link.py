@@ -15,7 +15,7 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Block, LinkSummary
+from rokstad.protocol.records import Block, Envelope, LinkSummary
 from rokstad.protocol.schedule import Airtime, BlockGrid
 from rokstad.simulation.field import LinkField
 from rokstad.storage.summary import merge_records
@@ -67,7 +67,7 @@ class LinkRun:
         self.summary, self.is_replicating = LinkSummary(), True
         self.ages = np.full(values.shape, -1)
         self.packets, self.acknowledgements, self.blocks = [], [], []
-        self.byte_counts, self.beacons = Counter(), []
+        self.byte_counts, self.beacons, self.envelopes = Counter(), [], []
         self.transform_arrivals = list
         self._unconfirmed = []
         self.start_collector(epoch)
@@ -130,6 +130,8 @@ class LinkRun:
         for record in step.records:
             if isinstance(record, Block):
                 self._check_block(record)
+            elif isinstance(record, Envelope):
+                self._check_envelope(record)
         self._unconfirmed += step.records
         if self.is_replicating and self._unconfirmed:
             merge_records(self.summary, self._unconfirmed)
@@ -160,6 +162,17 @@ class LinkRun:
             if isinstance(item, RateCommand):
                 record = self.summary.rates[item.address]
                 assert record.pending == item.apply_to(record.active)
+
+    def _check_envelope(self, envelope):
+        samples = self.values[envelope.start - self.start : envelope.end - self.start]
+        samples = samples[:, envelope.stream_id]
+        actual = reconstruct_values(np.array([envelope.last, envelope.minimum, envelope.maximum]))
+        assert_within_bound(actual[0], samples[envelope.last_second - envelope.start])
+        if envelope.is_complete:
+            assert len(samples) == envelope.end - envelope.start
+            assert np.isnan(samples[envelope.last_second + 1 - envelope.start :]).all()
+            assert_within_bound(actual[1:], [np.nanmin(samples), np.nanmax(samples)])
+        self.envelopes.append(envelope)
 
     def _check_block(self, block):
         rows = slice(block.start - self.start, block.end - self.start)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from rokstad.arrays import IntArray
+from rokstad.protocol.envelopes import EnvelopeReport
 from rokstad.protocol.grants import Grant
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import NO_SESSION, Rate, Session
@@ -122,6 +123,13 @@ class ReportVerified(_Event, frozen=True):
     report: Report
 
 
+class EnvelopeVerified(_Event, frozen=True):
+    """From the receiver: an authentic envelope."""
+
+    address: int
+    report: EnvelopeReport
+
+
 class AlertVerified(_Event, frozen=True):
     """From the receiver: an authentic reading that crossed a limit."""
 
@@ -166,6 +174,7 @@ ReceiverEvent = (
     BlockDecoded
     | BlockIncomplete
     | ReportVerified
+    | EnvelopeVerified
     | AlertVerified
     | PresenceReceived
     | CommandMissed

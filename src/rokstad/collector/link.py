@@ -19,6 +19,7 @@ from rokstad.collector.backlog_guard import BacklogGuard
 from rokstad.collector.coverage import UNBOUNDED, load_series
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.end_witnesses import WITNESS_COUNT, WITNESSED_ENDS_KEY, EndWitnesses
+from rokstad.collector.envelopes import EnvelopePlanner
 from rokstad.collector.events import Refusal
 from rokstad.collector.identity import (
     SupersededSeries,
@@ -50,6 +51,7 @@ from rokstad.protocol.records import (
     NO_BACKLOGS,
     UNVERIFIED_RATES_KEY,
     Block,
+    Envelope,
     LinkSummary,
     LogChunk,
     LostRange,
@@ -178,9 +180,14 @@ class LinkCollector:
         self._follows_other_gateway = open_grants is not None and open_grants.is_outdated
         known_grants = None if self._follows_other_gateway else open_grants
         has_lease = second < known_grants.lease_end if known_grants else has_cells
+        ends = {key: envelopes[-1].end for key, envelopes in summary.envelopes.items()}
+        self._envelopes = EnvelopePlanner(
+            config.sensors, self._sensors, ends, self._airtime, length, second
+        )
         self.scheduler = Scheduler(
             config, Session(epoch, 0, sensor_count), self._sensors, self._layout,
-            self.rate_controller, was_leasing=has_lease or self._memory.has_lease,
+            self.rate_controller, self._envelopes,
+            was_leasing=has_lease or self._memory.has_lease,
             frame_seconds=self._memory.frame_seconds, second=second,
         )  # fmt: skip
         if open_grants or saved_memory or has_cells:
@@ -395,6 +402,8 @@ class LinkCollector:
                 self._record_block(event)
             elif isinstance(event, events.AlertVerified):
                 self._record_alert(event)
+            elif isinstance(event, events.EnvelopeVerified):
+                self._record_envelope(event)
             elif isinstance(event, events.PacketRefused) and event.reason is Refusal.SECOND_DEVICE:
                 self._unbound.record_suspicion(event.address, self.second)
             elif (
@@ -423,6 +432,18 @@ class LinkCollector:
         symbols = np.array([reading.symbol], np.int64)
         self._add_records(self._series[address].record_symbols(address, reading.second, symbols))
         self._record_report(address, reading)
+
+    def _record_envelope(self, event: events.EnvelopeVerified) -> None:
+        address, report = event.address, event.report
+        if extremes := self._envelopes.accept_report(address, report):
+            self._records.append(
+                Envelope(
+                    address, report.start, report.end, extremes.minimum, extremes.maximum,
+                    extremes.last, extremes.last_second, report.is_complete,
+                )
+            )  # fmt: skip
+        if extremes := report.extremes:
+            self._record_report(address, reports.Reading(extremes.last_second, extremes.last))
 
     def _record_report(self, address: int, report: reports.Report) -> None:
         if isinstance(report, reports.SeriesReport):

@@ -16,7 +16,7 @@ from rokstad.collector.reception import Reception
 from rokstad.collector.side_information import SideInformation
 from rokstad.collector.statistics import LinkStatistics
 from rokstad.prediction.group import Estimate, Group
-from rokstad.protocol import reports, uplink
+from rokstad.protocol import envelopes, reports, uplink
 from rokstad.protocol.bits import MalformedPacketError
 from rokstad.protocol.fields import validate_field
 from rokstad.protocol.grants import FIRST_PACKET_MODES, Grant, GrantKind
@@ -38,6 +38,7 @@ _PURPOSES = {
     GrantKind.FRAGMENT: "granted_self_contained",
     GrantKind.INTRODUCTION: "granted_self_contained",
     GrantKind.NEWEST_REPORT: "newest",
+    GrantKind.ENVELOPE: "envelope",
 }
 _STANDING_PURPOSES = {Mode.SYNDROME: "syndrome", Mode.SELF_CONTAINED: "self_contained"}
 
@@ -206,15 +207,22 @@ class Receiver:
         self, grant: Grant, second: int, payload: bytes, session: Session
     ) -> ReceiverEvent:
         terms, identity = grant.terms, self._get_identity(grant.address)
-        tag, report = reports.decode_report(payload, second, terms)
+        event: ReceiverEvent
+        if terms.kind == GrantKind.ENVELOPE:
+            tag, envelope = envelopes.decode_envelope(payload, grant, second)
+            expected = envelopes.compute_envelope_tag(identity, second, session, grant, envelope)
+            event = events.EnvelopeVerified(grant.address, envelope)
+        else:
+            tag, report = reports.decode_report(payload, second, terms)
+            if isinstance(report, reports.SeriesReport):
+                identity = identity._replace(series_id=report.series_id)
+            expected = reports.compute_report_tag(identity, second, session, terms, report)
+            event = events.ReportVerified(grant.address, report)
         self._statistics.record_packet(_PURPOSES.get(terms.kind, "status"), payload)
-        if isinstance(report, reports.SeriesReport):
-            identity = identity._replace(series_id=report.series_id)
-        expected = reports.compute_report_tag(identity, second, session, terms, report)
         if self._decoder.can_test(terms.tag_bits) and self._decoder.check_tag(
             Mode.SELF_CONTAINED, terms.tag_bits, expected, tag
         ):
-            return events.ReportVerified(grant.address, report)
+            return event
         return events.PacketRefused(grant.address, Refusal.WRONG_TAG)
 
     def _match_rate(self, address: int, payload: bytes) -> Rate | None:

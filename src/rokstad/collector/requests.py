@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from rokstad.collector import tuning
 from rokstad.collector.coverage import UNBOUNDED
+from rokstad.collector.envelopes import EnvelopePlanner
 from rokstad.collector.events import BlockId, MessageProgress
 from rokstad.collector.rate_table import RateState
 from rokstad.collector.sensor_table import Presence, SensorRow, SensorTable
@@ -38,6 +39,7 @@ class Need(enum.IntEnum):
     URGENT_BLOCK = enum.auto()
     REPORT = enum.auto()
     CALL = enum.auto()
+    ENVELOPE = enum.auto()
     NEWEST_READING = enum.auto()
     # A command that changes limits, or that a stopped sensor waits for.
     SETUP = enum.auto()
@@ -97,6 +99,7 @@ class RequestFinder:
     get_max_length: Callable[[SensorRow], int]
     allows_trailer: Callable[[int], bool]
     has_standing_grant: Callable[[SensorRow, int], bool]
+    envelopes: EnvelopePlanner
 
     def iterate_requests(self, row: SensorRow) -> Iterator[Request]:
         """Yield all requests of a sensor, including some that are not ready."""
@@ -122,14 +125,21 @@ class RequestFinder:
             requests = [each for each in requests if each.need in needs]
         yield from requests
         series = row.series
-        if (
+        needs_newest = (
             self.second - max(series.known_end, row.newest_second) >= self.newest_interval
             and self.second - series.known_end >= self._get_trailer_interval(row, requests)
             and row.sampled_until is None
             and row.presence is Presence.PRESENT
             and row.rate.series_id
             and self.second < series.valid_until
-        ):
+        )
+        if needs_newest and self.envelopes.detector.is_shaking:
+            self.envelopes.order_envelope(row.address, self.second)
+        elif row.is_behind:
+            self.envelopes.order_backlog(row)
+        if self.envelopes.find_range(row, self.second):
+            yield self._create_request(Need.ENVELOPE, row, GrantKind.ENVELOPE)
+        elif needs_newest:
             yield self._create_request(Need.NEWEST_READING, row, GrantKind.NEWEST_REPORT)
 
     def _get_trailer_interval(self, row: SensorRow, requests: Sequence[Request]) -> float:

@@ -11,6 +11,7 @@ from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
 from rokstad.collector import events, tuning
 from rokstad.collector.acknowledgements import Acknowledger
 from rokstad.collector.coverage import UNBOUNDED
+from rokstad.collector.envelopes import EnvelopePlanner
 from rokstad.collector.events import BlockId, Slot, get_block_id
 from rokstad.collector.frames import FrameBuilder, PlannedFrame, get_max_beacon_size
 from rokstad.collector.grants import FrameContext
@@ -62,6 +63,7 @@ _SHARES = {
     Need.ALERT_ACKNOWLEDGEMENT: 1.0,
     Need.URGENT_BLOCK: 0.25,
     Need.REPORT: 0.5,
+    Need.ENVELOPE: 1.0,
     Need.NEWEST_READING: 0.2,
     Need.SETUP: 0.08,
     Need.ADMISSION: 0.08,
@@ -78,10 +80,12 @@ class Scheduler:
 
     def __init__(
         self, config: LinkConfig, session: Session, table: SensorTable, layout: StandingLayout,
-        sizer: GrantSizer, *, was_leasing: bool, frame_seconds: int, second: int,
+        sizer: GrantSizer, envelopes: EnvelopePlanner, *, was_leasing: bool, frame_seconds: int,
+        second: int,
     ) -> None:  # fmt: skip
         self.session, self.table, self.is_leasing = session, table, was_leasing
         self.urgent_starts: Mapping[int, int] = {}
+        self._envelopes = envelopes
         self._layout, self._sizer, self._airtime = layout, sizer, layout.airtime
         self._grid, self._max_age, self._second = (
             BlockGrid.from_config(config),
@@ -247,6 +251,7 @@ class Scheduler:
         match event:
             case events.BlockDecoded(block=block):
                 self._close_block(row := rows[block.address], event)
+                self._envelopes.record_block(event)
             case events.BlockIncomplete(block=block):
                 if state := (row := rows[block.address]).blocks.get(block):
                     state.progress, state.is_held = event.progress, False
@@ -254,7 +259,7 @@ class Scheduler:
                 self._record_presence(row := rows[slot.address], event)
             case events.AlertVerified():
                 (row := rows[event.address]).alert_second = event.reading.second
-            case events.ReportVerified(report=reports.Reading()):
+            case events.EnvelopeVerified() | events.ReportVerified(report=reports.Reading()):
                 (row := rows[event.address]).newest_second = self._second - BEACON_PERIOD_SECONDS
             case events.ReportVerified(report=reports.SeriesReport() as report):
                 (row := rows[event.address]).needed_report = None
@@ -303,10 +308,15 @@ class Scheduler:
         if get_max_beacon_size(self._airtime, free_us, 1) < SYNC_BEACON_BYTES:
             return None
         self._update_frontier()
+        self._envelopes.order_envelopes(
+            self._second, self._frontier, is_behind=self._sweep.is_active
+        )
         self.is_leasing = self._should_lease()
         second_count = pacer.choose_frame_seconds(is_leased=self.is_leasing)
         if not self.table.reachable_count:
             second_count = pacer.max_frame_seconds
+        if self._envelopes.detector.is_shaking:
+            second_count = min(second_count, 2 * BEACON_PERIOD_SECONDS)
         if self._sync_count > 1:
             second_count = BEACON_PERIOD_SECONDS
         finder = self._create_finder(second + second_count)
@@ -400,6 +410,8 @@ class Scheduler:
             # The reading may have been too long for its cell, or there may be none.
             row.has_long_readings = not row.has_long_readings
             row.newest_second = row.newest_second if row.has_long_readings else self._second
+        elif kind == GrantKind.ENVELOPE:
+            self._envelopes.record_presence(row.address, self._second)
         elif event.has_new_samples:
             self.resume_sensor(row.address)
 
@@ -494,9 +506,15 @@ class Scheduler:
                 and get_block_id(grant) not in table.rows[grant.address].blocks
             ]
             last_period = max((each.delay for each in grants), default=0) // BEACON_PERIOD_SECONDS
-            self._sweep.record_frame(
-                (last_period + 1) * BEACON_PERIOD_SECONDS, new_grants, packet_seconds
+            envelope_us = sum(
+                self._airtime.get_cell(each.size)
+                for each in grants
+                if each.terms.kind == GrantKind.ENVELOPE
             )
+            second_count: float = (last_period + 1) * BEACON_PERIOD_SECONDS
+            if new_grants:
+                second_count -= envelope_us / MICROSECONDS
+                self._sweep.record_frame(second_count, new_grants, packet_seconds)
         self._sweep.follow_lag(
             self._second, self._pacer.lag_seconds, table.reachable_count, packet_seconds,
             self._get_newest_interval(),
@@ -517,7 +535,7 @@ class Scheduler:
             self.table, self._grid, self._airtime, self._second, horizon, self._frontier,
             self._origin, self._sweep, self._pacer.wait_seconds,
             self._get_newest_interval(), self.urgent_starts, self._get_max_length,
-            self._sizer.allows_trailer, self._has_standing_grant,
+            self._sizer.allows_trailer, self._has_standing_grant, self._envelopes,
         )  # fmt: skip
 
     def _list_requests(self, finder: RequestFinder) -> list[Request]:

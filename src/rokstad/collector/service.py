@@ -13,7 +13,14 @@ from rokstad.collector.grants import FrameContext
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.requests import Need, Request, RequestFinder
 from rokstad.collector.sensor_table import SensorRow
-from rokstad.protocol.grants import TRAILER_KINDS, Grant, GrantKind, Terms, get_min_size
+from rokstad.protocol.grants import (
+    BLOCK_KINDS,
+    TRAILER_KINDS,
+    Grant,
+    GrantKind,
+    Terms,
+    get_min_size,
+)
 from rokstad.protocol.reports import ORIGIN_REPORT_BITS
 from rokstad.protocol.schedule import RETRY_SECONDS
 from rokstad.protocol.uplink import SERIES_ID_BYTES
@@ -152,6 +159,9 @@ class FrameService:
         if kind == GrantKind.CALL:
             return Grant(row.address, Terms(kind), 1)
         terms, body_bits = Terms(kind, self._sizer.get_report_tag_bits()), _REPORT_BITS
+        if kind == GrantKind.ENVELOPE:
+            planner, second = self._finder.envelopes, self._finder.second
+            return planner.create_grant(row, second, terms.tag_bits, self._airtime.max_size)
         if kind == GrantKind.NEWEST_REPORT:
             body_bits = _NEWEST_BITS[row.has_long_readings]
         elif kind != GrantKind.RATE_REPORT and row.has_copy:
@@ -162,7 +172,9 @@ class FrameService:
     def _add_grant(self, grant: Grant) -> bool:
         duty = self._finder.table.rows[grant.address].duty
         total_us = self._granted_us[grant.address] + self._airtime.get_duration(grant.size)
-        if grant.end and not duty.covers_packet(self._context.second, total_us):
+        if grant.terms.kind in BLOCK_KINDS and not duty.covers_packet(
+            self._context.second, total_us
+        ):
             self._exhausted.add(grant.address)
             return False
         is_added = self._builder.add_grant(grant)

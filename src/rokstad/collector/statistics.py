@@ -65,6 +65,9 @@ class LinkStatistics:
         else:
             self._uplink_bytes += size
             self.counters["retries"] += purpose in ("increment", "fallback")
+        if purpose == "envelope":
+            # A round of envelopes happens once, so its time says nothing about throughput.
+            self._recent_seconds -= size / self._budget.bytes_per_second
 
     def record_slot(self, copy_count: int, *, is_empty: bool) -> None:
         """Count a slot for a block. A granted one is also empty if all `copy_count` are lost."""

@@ -58,7 +58,7 @@ class Sweep:
         return self._head + math.ceil((round_count + fraction) * self.length)
 
     def record_frame(
-        self, second_count: int, grants: Sequence[Grant], packet_seconds: float
+        self, second_count: float, grants: Sequence[Grant], packet_seconds: float
     ) -> None:
         """Note a frame's new blocks, each of which takes `packet_seconds` besides its readings."""
         decay = math.exp(-second_count / _MEMORY_SECONDS)

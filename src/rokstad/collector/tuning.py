@@ -58,6 +58,10 @@ TRAILER_TIMEOUT_ROUNDS = 1.2
 SHORT_BACKLOG_TIMEOUT_ROUNDS = 1.8
 # Newest readings are requested so early that loss delays this share beyond twice `max_age`.
 NEWEST_LATE_PROBABILITY = 0.003
+# All sensors report an envelope once the lag has grown by this many block lengths.
+ENVELOPE_BLOCKS = 5
+# During a backlog, this share of the airtime goes to probing single sensors for shaking.
+SHAKING_PROBE_SHARE = 0.006
 # Filling a second adds at most this share to a packet.
 FILL_SHARE = 0.25
 # A sensor is weak once its empty slots are this much likelier on a weak path, as a logarithm.

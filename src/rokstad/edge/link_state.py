@@ -23,6 +23,7 @@ from rokstad.protocol.ranges import add_ranges
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.protocol.records import (
     Block,
+    Envelope,
     LinkSummary,
     LostRange,
     NewestReading,
@@ -130,7 +131,7 @@ class LinkState:
             elif type(record) is SeriesStart:
                 self._queue_record(Priority.CRITICAL, record)
                 self._is_save_due = True
-            elif isinstance(record, Block | NewestReading):
+            elif isinstance(record, Block | Envelope | NewestReading):
                 self._queue_record(Priority.LIVE, record)
         for block in critical:
             self._queue_record(Priority.CRITICAL, block)

@@ -9,16 +9,18 @@ from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 from rokstad.codec.packing import pack_symbols, unpack_symbols
-from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
+from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.collector import risk
 from rokstad.collector.coverage import has_markers
 from rokstad.collector.identity import SupersededSeries
 from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, compute_identity
+from rokstad.protocol.envelopes import get_sort_key
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, find_gaps
 from rokstad.protocol.rates import INITIAL_RATE, Epoch
 from rokstad.protocol.records import (
     Block,
+    Envelope,
     LinkSummary,
     NewestReading,
     RateRecord,
@@ -51,6 +53,8 @@ def validate_chunk(chunk: Chunk) -> None:
                 record.symbol in (ABSENT, OVERWRITTEN) or not -(1 << 63) <= record.symbol < 1 << 63
             ):
                 raise ValueError(f"symbol must be that of a reading, got {record.symbol}")
+            if type(record) is Envelope and not _is_consistent(record):
+                raise ValueError(f"envelope must have ordered samples of its range, got {record}")
     pack_records(blocks := chunk.list_blocks())
     if has_markers(unpack_symbols([block.payload for block in blocks])):
         raise ValueError("a block must not have an ABSENT or OVERWRITTEN symbol")
@@ -110,6 +114,16 @@ def create_risk_record(
     return StateRecord(risk.STATE_KEY, (number, sequence + rng.randrange(1, 1 << 24)), value)
 
 
+def _is_consistent(envelope: Envelope) -> bool:
+    symbols = envelope.minimum, envelope.last, envelope.maximum
+    return (
+        envelope.start <= envelope.last_second < envelope.end <= MAX_SECOND
+        and all(-(1 << 63) <= each < 1 << 63 for each in symbols)
+        and not any(MISSING <= each <= OVERWRITTEN for each in symbols)
+        and symbols == tuple(sorted(symbols, key=get_sort_key))
+    )
+
+
 def _clip_records(
     device: DeviceRecords, sensor: SensorInfo, summary: LinkSummary, bounds: Range
 ) -> Iterator[Record]:
@@ -125,6 +139,10 @@ def _clip_records(
             newest = summary.newest.get(address)
             first = max(start, valid_from, covered[-1][1] if covered else start)
             if max(first, newest.end if newest else first) <= record.second < min(end, valid_until):
+                yield record
+        elif isinstance(record, Envelope):
+            is_within = max(start, valid_from) <= record.start < record.end <= min(end, valid_until)
+            if is_within and find_gaps(covered, record.start, record.end):
                 yield record
         else:
             for low, high in find_gaps(covered, max(record.start, start), min(record.end, end)):

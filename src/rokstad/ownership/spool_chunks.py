@@ -8,9 +8,9 @@ import msgspec
 
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Block, NewestReading, SeriesStart
+from rokstad.protocol.records import Block, Envelope, NewestReading, SeriesStart
 
-SpooledRecord = Block | NewestReading | SeriesStart
+SpooledRecord = Block | Envelope | NewestReading | SeriesStart
 
 
 class DeviceRecords(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -52,7 +52,9 @@ def merge_chunks(chunks: Iterable[Chunk]) -> Chunk:
 
 
 def _merge_records(records: list[SpooledRecord]) -> list[SpooledRecord]:
-    merged: list[SpooledRecord] = [each for each in records if type(each) is SeriesStart]
+    merged: list[SpooledRecord] = [
+        each for each in records if isinstance(each, SeriesStart | Envelope)
+    ]
     runs: list[list[Block]] = []
     for block in sorted((each for each in records if type(each) is Block), key=attrgetter("start")):
         if runs and runs[-1][-1].end == block.start:

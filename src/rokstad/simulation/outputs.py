@@ -1,4 +1,4 @@
-"""The files of a run: packets, arrivals, acknowledgements, delivered readings and the summary."""
+"""The files of a run: packets, arrivals, acknowledgements, readings, envelopes and summary."""
 
 import json
 from collections import defaultdict
@@ -10,12 +10,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from rokstad.codec.quantizer import reconstruct_values
 from rokstad.delivery.schemas import TIMESTAMP_TYPE
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
+from rokstad.protocol.records import Envelope, Record
 from rokstad.simulation.field import FieldLog
 from rokstad.simulation.verification_times import VerificationTimes
 
-TableName = Literal["packets", "arrivals", "acks", "delivered"]
+TableName = Literal["packets", "arrivals", "acks", "delivered", "envelopes"]
 
 # The type of text columns.
 _TEXT = pa.string()
@@ -41,6 +43,11 @@ SCHEMAS: dict[TableName, pa.Schema] = {
             "state": _TEXT,
             "delivered_at": _TIME,
         }
+    ),
+    "envelopes": pa.schema(
+        {"sensor_id": _TEXT, "start": _TIME, "end": _TIME}
+        | dict.fromkeys(("min", "max", "last"), pa.float64())
+        | {"verified_at": _TIME}
     ),
 }
 # The radio's tables are flushed once this many packets are buffered.
@@ -98,6 +105,16 @@ class RunWriter:
         ]
         if len(rows["packets"]) >= _BUFFERED_ROWS:
             self._flush_rows()
+
+    def write_envelopes(self, config: LinkConfig, records: Sequence[Record], time_us: int) -> None:
+        """Append the envelopes among `records` that include every sample of their range."""
+        for each in records:
+            if isinstance(each, Envelope) and each.is_complete:
+                sensor = config.sensors[each.stream_id]
+                symbols = np.array([each.minimum, each.maximum, each.last], np.int64)
+                values = reconstruct_values(symbols, sensor.error_bound).tolist()
+                times = each.start * MICROSECONDS, each.end * MICROSECONDS
+                self._rows["envelopes"].append((sensor.sensor_id, *times, *values, time_us))
 
     def write_readings(self, readings: pa.Table | pa.RecordBatch, delivered_at_us: int) -> None:
         """Append `sensor_id`, `timestamp`, `value` and `state` as a consumer got them."""

@@ -115,6 +115,7 @@ def simulate_scenario(
                 verification_times.add_records(
                     field.config.sensors, step.records, field.second * MICROSECONDS
                 )
+                writer.write_envelopes(field.config, step.records, field.second * MICROSECONDS)
                 for beacon in step.beacons:
                     field.transmit_beacon(beacon)
                 for readings in links[link].poll_readings() if step.records else ():
