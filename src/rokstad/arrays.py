@@ -1,10 +1,11 @@
 """Array types and the decorator of Numba kernels."""
 
 from collections.abc import Callable
-from typing import TypeVar, cast
+from typing import Annotated, TypeVar, cast
 
 import numba
 import numpy as np
+from numba.extending import register_jitable
 from numpy.typing import NDArray
 
 from rokstad.kernel_cache import KernelCache
@@ -14,6 +15,11 @@ ByteArray = NDArray[np.uint8]
 IntArray = NDArray[np.int64]
 FloatArray = NDArray[np.float64]
 Float32Array = NDArray[np.float32]
+# The field of a `compiled_struct` is 1-D, unless its annotation has a number of dimensions.
+IntMatrix = Annotated[IntArray, 2]
+FloatMatrix = Annotated[FloatArray, 2]
+Float32Tables = Annotated[Float32Array, 4]
+Float32Matrix = Annotated[Float32Array, 2]
 
 _Function = TypeVar("_Function", bound=Callable[..., object])
 _OPTIONS = {
@@ -21,6 +27,7 @@ _OPTIONS = {
     "fastmath": {"reassoc", "contract", "nsz", "arcp"},
     "no_cfunc_wrapper": True,
 }
+INLINE_OPTIONS = _OPTIONS | {"forceinline": True, "no_cpython_wrapper": True, "_nrt": False}
 
 
 def _create_cached_kernel(function: _Function, **options: bool) -> _Function:
@@ -37,7 +44,7 @@ def kernel(function: _Function) -> _Function:
     infinity keep their IEEE 754 semantics. Returning an array costs about 2 µs, so the kernels
     that run for every block write to an argument instead.
     """
-    return _create_cached_kernel(function)
+    return _create_cached_kernel(function, _nrt=True)
 
 
 def allocation_free_kernel(function: _Function) -> _Function:
@@ -55,5 +62,9 @@ def inline_kernel(function: _Function) -> _Function:
 
     Array arguments are not reference-counted, which would dominate the cost of a small function.
     """
-    options = {"forceinline": True, "no_cpython_wrapper": True, "_nrt": False}
-    return cast(_Function, numba.njit(**options, **_OPTIONS)(function))
+    return cast(_Function, numba.njit(**INLINE_OPTIONS)(function))
+
+
+def shared_function(function: _Function) -> _Function:
+    """Like `inline_kernel`, for a `function` that Python calls too. Python interprets it."""
+    return cast(_Function, register_jitable(**INLINE_OPTIONS)(function))

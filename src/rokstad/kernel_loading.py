@@ -18,6 +18,7 @@ from numba import typeof
 from numba.core import errors, event, types
 
 from rokstad.processes import start_process
+from rokstad.struct_types import StructType
 
 # Each line is a JSON array of a kernel's name and its argument types.
 SIGNATURE_PATH = Path(__file__).with_name("kernel_signatures.jsonl")
@@ -97,11 +98,13 @@ def encode_type(argument_type: types.Type) -> object:
             f"{tuple_class.__module__}:{tuple_class.__name__}",
             *map(encode_type, argument_type),
         ]
+    if isinstance(argument_type, StructType):
+        return ["struct", argument_type.class_path]
     if isinstance(argument_type, types.Bytes):
         return "bytes"
     name = "boolean" if argument_type == types.boolean else str(argument_type)
     if getattr(types, name, None) != argument_type:
-        raise TypeError(f"expected an array, a tuple, bytes or a scalar, got {argument_type}")
+        raise TypeError(f"a signature cannot have an argument of type {argument_type}")
     return name
 
 
@@ -112,4 +115,6 @@ def decode_type(value: Any) -> types.Type:
     name, *fields = value
     if name == "array":
         return types.Array(decode_type(fields[0]), *fields[1:])
+    if name == "struct":
+        return pkgutil.resolve_name(fields[0]).NumbaType()
     return types.BaseTuple.from_types(list(map(decode_type, fields)), pkgutil.resolve_name(name))

@@ -122,7 +122,7 @@ def test_increments_resolve_an_ambiguous_syndrome(marker):
     )
     for start in range(0, 400, 40):
         group.observe_block(0, start, quantize_values(rng.normal(5, 0.1, 40)))
-    prediction = group.predict_block(0, 400, 440).prediction
+    prediction = group.predict_block(0, 400, 440)
     symbols, layout, results = quantize_values(rng.normal(5, 0.1, 40)), Layout(40, 0), []
     if marker:
         symbols[30:] = marker
@@ -141,7 +141,7 @@ def test_paced_bits_resolve_a_late_burst():
     )
     for start in range(0, 400, 40):
         group.observe_block(0, start, quantize_values(rng.normal(0, 0.03, 40)))
-    prediction = group.predict_block(0, 400, 440).prediction
+    prediction = group.predict_block(0, 400, 440)
     symbols = np.array([0] * 28 + [1, 0, -1, 0] * 3)
     activity = measure_activity(symbols)
 

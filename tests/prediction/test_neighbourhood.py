@@ -75,7 +75,7 @@ def count_regressions(feed):
     for address in range(len(feed.symbols)):
         start = feed.grid.get_boundary(address, feed.second)
         group, index = feed.neighbourhood.find_group(LINK, address, start, start + 2)
-        count += group.predict_block(index, start, start + 2).prediction.is_regression
+        count += group.predict_block(index, start, start + 2).is_regression
     return count
 
 
@@ -121,16 +121,18 @@ def test_search_decodes_blocks_before_the_first_fit(gap_seconds, symbol_bits):
     for end in range(61, 66):
         for address in feed.grid.get_addresses(end):
             group, index = feed.neighbourhood.find_group(LINK, address, end - 56, end)
-            estimate = group.predict_block(index, end - 56, end)
-            assert estimate.is_adaptive
+            prediction = group.predict_block(index, end - 56, end)
+            assert prediction.is_adaptive
             symbols, layout = feed.symbols[address, end - 56 : end], Layout(56 * symbol_bits, 8)
             lanes = Lanes(encode_lane(symbols, layout, seed=1, lane=0), layout, 56)
             if gap_seconds:  # The search proposes an unexpected marker only with an increment.
                 lanes.add_increment(encode_lane(symbols, Layout(8, 0), seed=1, lane=1), 8, 0)
-            candidate = Search(lanes, estimate.prediction, 1, 5000).find_candidate()
+            candidate = Search(lanes, prediction, 1, 5000).find_candidate()
             # Only a tag can verify the last symbols.
             assert np.array_equal(candidate[:50], symbols[:50])
-            assert group.observe_block(index, end - 56, symbols, estimate) < 0.8 * layout.bit_count
+            assert (
+                group.observe_block(index, end - 56, symbols, prediction) < 0.8 * layout.bit_count
+            )
 
 
 def test_regression_learns_a_new_regime():
@@ -163,7 +165,7 @@ def test_search_decodes_a_regression_block_at_its_forecast_size():
             forecast = group.forecast_entropies(index, end - 56, end, is_typical=True).sum()
             symbols, layout = feed.symbols[address, end - 56 : end], Layout(56 * 7, 0)
             lanes = Lanes(encode_lane(symbols, layout, seed=1, lane=0), layout, 56)
-            search = Search(lanes, group.predict_block(index, end - 56, end).prediction, 1, 5000)
+            search = Search(lanes, group.predict_block(index, end - 56, end), 1, 5000)
             decoded.append(np.array_equal(search.find_candidate(), symbols))
             ratios.append(group.observe_block(index, end - 56, symbols) / forecast)
     assert all(decoded)

@@ -25,7 +25,7 @@ def count_undetected_errors(mode, effective_bits, trial_count, seed=1):
     decoder, identity = Decoder(RiskBudget(8, 18, None), Counter()), uplink.Identity(key, 1)
     block = BlockId(start + 18, 0, start)
     group, index = run.neighbourhood.find_group(LINK, 0, start, block.end)
-    estimate = group.predict_block(index, start, block.end)
+    prediction = group.predict_block(index, start, block.end)
     version, tree_seed = INITIAL_RATE.version, uplink.derive_seed(key, start)
     # The syndrome has far fewer bits than the block's entropy, so most candidates are wrong.
     coding = Coding(mode, 10 if mode == Mode.SYNDROME else 100, 62)
@@ -51,7 +51,7 @@ def count_undetected_errors(mode, effective_bits, trial_count, seed=1):
             reception = Reception(block, identity, rate, payload)
             if mode == Mode.SYNDROME:
                 actual = decoder.search_block(
-                    block, reception, reception.lanes, group, estimate, is_thorough=True
+                    block, reception, reception.lanes, group, prediction, is_thorough=True
                 )
             else:
                 actual = decoder.decode_message(block, reception, 1)

@@ -4,10 +4,11 @@
 symbols. The search and the learning pass run the same path model.
 """
 
-import msgspec
+from functools import cache
+
 import numpy as np
 
-from rokstad.arrays import Float32Array, FloatArray, inline_kernel
+from rokstad.arrays import Float32Array, Float32Tables, FloatArray, FloatMatrix, inline_kernel
 from rokstad.codec.distribution import (
     COLUMNS_PER_DISTANCE,
     COST,
@@ -17,8 +18,10 @@ from rokstad.codec.distribution import (
     MIN_SCALE,
     SCALE_COUNT,
     SUMMARY,
+    get_tables,
 )
 from rokstad.codec.quantizer import ABSENT, INDEX_LIMIT
+from rokstad.structs import compiled_struct
 
 # The first columns of Prediction.side. MEAN is the neighbours' part of the location. MARKER_COST
 # is the code length of a gap or a series' end that begins where those of the neighbours do.
@@ -47,14 +50,41 @@ _LOG2_CURVATURE = 0.347
 PathState = tuple[float, ...]
 
 
-class Prediction(msgspec.Struct, frozen=True, gc=False):
-    """A block's model: `side[symbol, column]`, the initial state and a distribution table."""
+@compiled_struct
+class Prediction:
+    """A block's model: `side[symbol, column]`, the initial state and the distribution's shape.
 
-    side: FloatArray
+    It is valid until its group predicts or learns again.
+    """
+
+    side: FloatMatrix
     parameters: FloatArray
     state: FloatArray
-    table: Float32Array
+    shape: int
     is_regression: bool
+    # Whether it is a regression that is fitted along the block itself.
+    is_adaptive: bool
+    tables: Float32Tables
+
+    def __init__(
+        self, side: FloatArray, parameters: FloatArray, state: FloatArray, shape: int,
+        *, is_regression: bool, is_adaptive: bool = False,
+    ) -> None:  # fmt: skip
+        self.side, self.parameters, self.state = side, parameters, state
+        self.shape, self.tables = shape, get_tables()
+        self.is_regression, self.is_adaptive = is_regression, is_adaptive
+
+    @property
+    def table(self) -> Float32Array:
+        """The table of the distribution."""
+        table: Float32Array = self.tables[self.shape]
+        return table
+
+
+@cache
+def get_empty_prediction() -> Prediction:
+    """Return a prediction of no symbols."""
+    return Prediction(np.empty((0, 0)), np.empty(0), np.empty(0), 0, is_regression=False)
 
 
 @inline_kernel

@@ -14,7 +14,9 @@ import numpy as np
 from rokstad.arrays import (
     Float32Array,
     FloatArray,
+    FloatMatrix,
     IntArray,
+    IntMatrix,
     allocation_free_kernel,
     inline_kernel,
 )
@@ -24,6 +26,7 @@ from rokstad.codec.activity import measure_change
 from rokstad.codec.hash_tree import absorb_symbol, count_symbol_bits
 from rokstad.codec.lanes import BIT_COUNT, BITS, Lanes, read_word
 from rokstad.codec.quantizer import ABSENT, INDEX_LIMIT, MISSING
+from rokstad.structs import compiled_struct
 
 MAX_NODES = 1 << 14
 
@@ -48,6 +51,22 @@ _MAX_SURPLUS = 4096
 _SIBLING_BATCH = 32
 # Without an increment, the search would run out of nodes before it reached a costlier marker.
 _MAX_UNAIDED_MARKER_COST = 11.5
+
+
+@compiled_struct
+class _Workspace:
+    """The expanded nodes of a search, and its queue."""
+
+    nodes: FloatMatrix
+    links: IntMatrix
+    entries: IntMatrix
+    buckets: IntArray
+
+    def __init__(self) -> None:
+        self.nodes = np.empty((MAX_NODES + 1, path.STATE_SIZE + 2))
+        self.links = np.zeros((MAX_NODES + 1, _LINK_SIZE), np.int64)
+        self.entries = np.empty((4 * MAX_NODES + 8, 4), np.int64)
+        self.buckets = np.empty((_MAX_SURPLUS + _MAX_METRIC) * _BUCKETS_PER_BIT, np.int64)
 
 
 @inline_kernel
@@ -136,23 +155,19 @@ def _search(
     increments: IntArray,
     bit_count: int,
     seed: int,
-    sides: FloatArray,
-    parameters: FloatArray,
-    initial_state: FloatArray,
-    table: Float32Array,
-    is_regression: bool,
+    prediction: path.Prediction,
     is_resumed: bool,
     node_limit: int,
     symbols: IntArray,
-    nodes: FloatArray,
-    links: IntArray,
-    entries: IntArray,
-    buckets: IntArray,
+    workspace: _Workspace,
 ) -> tuple[bool, int]:
+    sides, parameters = prediction.side, prediction.parameters
+    nodes, links, entries = workspace.nodes, workspace.links, workspace.entries
+    table, is_regression = prediction.tables[prediction.shape], prediction.is_regression
     # A bucket queue of linked lists. Metrics start high enough to stay positive, and the last
     # bucket takes the hopeless entries.
     initial_metric = min(bit_count + 1, _MAX_SURPLUS)
-    buckets = buckets[: (initial_metric + _MAX_METRIC) * _BUCKETS_PER_BIT]
+    buckets = workspace.buckets[: (initial_metric + _MAX_METRIC) * _BUCKETS_PER_BIT]
     node_count, best, entry_count = 0, buckets.size - 2, 1
     if is_resumed:
         node_count, best = entries[0, _NODE_COUNT], entries[0, _BEST_BUCKET]
@@ -161,7 +176,7 @@ def _search(
         buckets[bucket] = 0
     max_marker_cost = path.IMPOSSIBLE_COST if len(increments) else _MAX_UNAIDED_MARKER_COST
     # The current node is in these variables, so that a descent needs no loads.
-    state, hash_state, metric = path.load_state(initial_state), seed, float(initial_metric)
+    state, hash_state, metric = path.load_state(prediction.state), seed, float(initial_metric)
     node = depth = position = activity = run = symbol = rank = row = stride = residue = work = 0
     location, is_new, is_found = 0.0, not is_resumed, False
     ancestors, ancestor_count = symbols, 0  # `symbols` is free until a candidate is found.
@@ -251,13 +266,8 @@ def _search(
 
 
 @cache
-def _get_workspace(_thread_id: int) -> tuple[FloatArray, IntArray, IntArray, IntArray]:
-    return (
-        np.empty((MAX_NODES + 1, path.STATE_SIZE + 2)),
-        np.zeros((MAX_NODES + 1, _LINK_SIZE), np.int64),
-        np.empty((4 * MAX_NODES + 8, 4), np.int64),
-        np.empty((_MAX_SURPLUS + _MAX_METRIC) * _BUCKETS_PER_BIT, np.int64),
-    )
+def _get_workspace(_thread_id: int) -> _Workspace:
+    return _Workspace()
 
 
 class Search(msgspec.Struct, gc=False):
@@ -280,11 +290,9 @@ class Search(msgspec.Struct, gc=False):
         symbols = np.empty(length, np.int64)
         is_found, node_count = _search(
             lanes.syndrome, lanes.targets, lanes.layout.activity_weight, lanes.layout.paced_bits,
-            lanes.increments, lanes.bit_count, self.seed,
-            prediction.side, prediction.parameters, prediction.state, prediction.table,
-            prediction.is_regression, self.node_count > 0,
+            lanes.increments, lanes.bit_count, self.seed, prediction, self.node_count > 0,
             min(self.node_limit, MAX_NODES) - self.node_count, symbols,
-            *_get_workspace(threading.get_ident()),
+            _get_workspace(threading.get_ident()),
         )  # fmt: skip
         self.node_count += node_count
         return symbols if is_found else None

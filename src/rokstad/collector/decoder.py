@@ -7,13 +7,14 @@ import msgspec
 
 from rokstad.arrays import IntArray
 from rokstad.codec.lanes import Lanes
+from rokstad.codec.path_model import Prediction
 from rokstad.codec.search import Search
 from rokstad.codec.tags import MAX_TAG_BITS
 from rokstad.collector import tuning
 from rokstad.collector.events import BlockId
 from rokstad.collector.reception import Reception
 from rokstad.collector.risk import RiskBudget
-from rokstad.prediction.group import Estimate, Group
+from rokstad.prediction.group import Group
 from rokstad.prediction.sensor_model import compute_entropies
 from rokstad.protocol import uplink
 from rokstad.protocol.bodies import decode_body
@@ -55,15 +56,14 @@ class Decoder(msgspec.Struct):
         return symbols if self._verify_symbols(block, reception, symbols) else None
 
     def search_block(
-        self, block: BlockId, reception: Reception, lanes: Lanes, group: Group, estimate: Estimate,
-        *, is_thorough: bool,
+        self, block: BlockId, reception: Reception, lanes: Lanes, group: Group,
+        prediction: Prediction, *, is_thorough: bool,
     ) -> IntArray | None:  # fmt: skip
         """Return the symbols that fit `lanes` and match the tag, if the search finds them.
 
         Most blocks that resist a quick search become easy once the blocks that follow have told
         the factors at their end. A search `is_thorough` only if its failure would cost a grant.
         """
-        prediction = estimate.prediction
         if reception.is_searched and not is_thorough:
             entropy = compute_entropies(prediction.side, prediction.table, math.nan).sum()
             if entropy > reception.searched_entropy - _MIN_GAIN_BITS:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from msgspec.structs import replace
 
 from rokstad.arrays import IntArray
+from rokstad.codec.path_model import Prediction
 from rokstad.codec.quantizer import MISSING
 from rokstad.collector import events, tuning
 from rokstad.collector.decoder import Decoder
@@ -15,7 +16,7 @@ from rokstad.collector.rate_table import RateEntry, RateState
 from rokstad.collector.reception import Reception
 from rokstad.collector.side_information import SideInformation
 from rokstad.collector.statistics import LinkStatistics
-from rokstad.prediction.group import Estimate, Group
+from rokstad.prediction.group import Group
 from rokstad.protocol import envelopes, reports, uplink
 from rokstad.protocol.bits import MalformedPacketError
 from rokstad.protocol.fields import validate_field
@@ -342,21 +343,21 @@ class Receiver:
         group, index = self._side_information.find_group(block)
         if not (group and reception.lanes and self._can_verify(block, reception)):
             return None
-        if (estimate := group.predict_block(index, block.start, block.end)) is None:
+        if (prediction := group.predict_block(index, block.start, block.end)) is None:
             return None
         is_delayed = reception.is_searched
         symbols = self._decoder.search_block(
-            block, reception, reception.lanes, group, estimate, is_thorough=is_thorough
+            block, reception, reception.lanes, group, prediction, is_thorough=is_thorough
         )
         if symbols is None:
             return None
         if is_delayed:
             self._updated_groups.add(group)
-        return self._finish_block(block, symbols, group, index, estimate)
+        return self._finish_block(block, symbols, group, index, prediction)
 
     def _finish_block(
         self, block: BlockId, symbols: IntArray, group: Group | None, index: int,
-        estimate: Estimate | None = None,
+        prediction: Prediction | None = None,
     ) -> events.BlockDecoded:  # fmt: skip
         """Let the model learn verified `symbols`, and return their event."""
         reception, transfer, fit = self._receptions[block], self._transfers[block], None
@@ -364,7 +365,7 @@ class Receiver:
         self._side_information.anchors.record_symbols(block.address, block.start, symbols)
         if (
             group
-            and (cost := group.observe_block(index, block.start, symbols, estimate)) is not None
+            and (cost := group.observe_block(index, block.start, symbols, prediction)) is not None
         ):
             jump_probability = group.estimate_jump_probability(index, 1)
             fit = events.ModelFit(cost, group.is_settled, jump_probability)

@@ -13,7 +13,7 @@ import numpy as np
 from rokstad.arrays import Float32Array, FloatArray, IntArray, inline_kernel, kernel
 from rokstad.codec import path_model as path
 from rokstad.codec import regression_path
-from rokstad.codec.distribution import get_table, get_tables
+from rokstad.codec.distribution import get_tables
 from rokstad.codec.quantizer import INDEX_LIMIT
 from rokstad.codec.regression_path import ENERGY, RELEVANT_ENERGY, SIDE_COLUMNS, USUAL_VARIANCE
 from rokstad.prediction import gaps, sensor_model
@@ -22,6 +22,7 @@ from rokstad.prediction.evidence import TRACE_ROWS
 from rokstad.prediction.history import History
 from rokstad.prediction.readings import Readings
 from rokstad.prediction.shapes import ShapeChoice
+from rokstad.structs import compiled_struct, interpreted_method
 from rokstad.vectors import (
     LANE_COUNT,
     broadcast_value,
@@ -190,8 +191,11 @@ def _build_side(
     return side
 
 
+@compiled_struct
 class AdaptivePredictor:
     """Predicts the `rows` of `readings`. It `is_preferred` while it beats the fitted models."""
+
+    is_preferred: bool
 
     def __init__(self, readings: Readings, history: History, rows: slice) -> None:
         self.shape, self.is_preferred = ShapeChoice(), False
@@ -204,6 +208,7 @@ class AdaptivePredictor:
         self._saved_bits = min(max(self._saved_bits + step, -_MAX_SAVING_BITS), _MAX_SAVING_BITS)
         self.is_preferred = self._saved_bits > 0
 
+    @interpreted_method
     def predict_block(
         self, index: int, start: int, end: int, expected_ends: IntArray | None = None
     ) -> path.Prediction | None:
@@ -231,7 +236,9 @@ class AdaptivePredictor:
         state[path.PREVIOUS], state[regression_path.LAGS :] = path.AFTER_INLIER, center
         offset = start - activity.origin
         kernels.complete_side(side, _PARAMETERS, state, 0.0, activity.values, offset)
-        return path.Prediction(side, _PARAMETERS, state, get_table(self.shape.index), True)
+        return path.Prediction(
+            side, _PARAMETERS, state, self.shape.index, is_regression=True, is_adaptive=True
+        )
 
     def forecast_entropies(
         self, index: int, start: int, end: int, _is_typical: bool

@@ -40,11 +40,16 @@ def compute_evidence(
 
 @allocation_free_kernel
 def add_evidence(evidence: FloatArray, offset: int, loading: FloatArray, trace: FloatArray) -> None:
-    """Add one sensor's `trace` from column `offset`. It replaces the evidence that it disputes."""
-    for time in range(trace.shape[1]):
+    """Add one sensor's `trace` from column `offset`. It replaces the evidence that it disputes.
+
+    The seconds before column 0 are left out.
+    """
+    first, offset = max(-offset, 0), max(offset, 0)
+    for time in range(first, trace.shape[1]):
         for row in range(len(evidence) if trace[IS_DISPUTED, time] else 0):
-            evidence[row, offset + time] = 0.0
-    weights, weighted, entry = trace[WEIGHT], trace[WEIGHTED_DEVIATION], loading.size
+            evidence[row, offset + time - first] = 0.0
+    weights, weighted = trace[WEIGHT, first:], trace[WEIGHTED_DEVIATION, first:]
+    entry = loading.size
     for row in range(loading.size):
         add_multiple(evidence[row, offset:], loading[row], weighted)
         for column in range(row + 1):

@@ -3,12 +3,12 @@
 import math
 from collections.abc import Sequence
 
-import msgspec
+import numpy as np
 
-from rokstad.arrays import FloatArray, IntArray
-from rokstad.codec.path_model import Prediction
+from rokstad.arrays import BoolArray, FloatArray, FloatMatrix, IntArray, allocation_free_kernel
+from rokstad.codec.path_model import Prediction, get_empty_prediction
 from rokstad.prediction.adaptive_predictor import AdaptivePredictor
-from rokstad.prediction.evidence import CLEANED
+from rokstad.prediction.evidence import CLEANED, TRACE_ROWS
 from rokstad.prediction.factor_predictor import FactorPredictor
 from rokstad.prediction.fitter import CONVERGED_ROWS
 from rokstad.prediction.history import History, create_trace, has_implausible_jumps
@@ -16,6 +16,7 @@ from rokstad.prediction.model_evaluation import ModelEvaluations
 from rokstad.prediction.readings import Readings
 from rokstad.prediction.recovery import DISTURBANCE_SECONDS
 from rokstad.prediction.regression_predictor import RegressionPredictor
+from rokstad.structs import compiled_struct, interpreted_method
 
 # Between reviews of the models: in general, and while the field is steady.
 _REVIEW_SECONDS = (6, 18)
@@ -28,20 +29,31 @@ _MAX_FAULTY_SHARE = 0.1
 _ADAPTIVE_EVALUATION_BITS = 0.7
 # The adaptive predictor's entropies are as accurate as those of a model of this many rows.
 _ADAPTIVE_ROWS = 48
+# A sensor's predictors. The fitted one is the factor model or its regression.
+_NONE, _FITTED, _ADAPTIVE = range(3)
 
 
-class Estimate(msgspec.Struct, frozen=True, gc=False):
-    """A block's prediction, valid until the group changes."""
-
-    prediction: Prediction
-    is_adaptive: bool = False
-
-
+@compiled_struct
 class Group:
     """Predicts the `rows` of `readings`, each from shared factors or by its own regression.
 
     A block must start at most `get_open_seconds` before the newest block end.
     """
+
+    _readings: Readings
+    _history: History
+    _factors: FactorPredictor
+    _regressions: RegressionPredictor
+    _adaptive: AdaptivePredictor
+    _evaluations: ModelEvaluations
+    # By sensor: whether its last block had implausible jumps. It has no model until those stop.
+    _is_faulty: BoolArray
+    # The rows of the regressions while most sensors use them, and otherwise 0.
+    _regression_rows: int
+    _regression_share: float
+    _review_second: int
+    # [TRACE_ROWS, second] of the block that is being learned.
+    _trace: FloatMatrix
 
     def __init__(self, readings: Readings, rows: slice) -> None:
         self._readings, self._history = readings, History(readings, rows)
@@ -49,10 +61,8 @@ class Group:
         self._regressions = RegressionPredictor(readings, self._history, rows.start)
         self._adaptive = AdaptivePredictor(readings, self._history, rows)
         self._evaluations = ModelEvaluations(rows.stop - rows.start)
-        # The sensors whose last block had implausible jumps. They have no model until those stop.
-        self._faulty: set[int] = set()
-        # The rows of the regressions while most sensors use them, and otherwise 0.
-        self._regression_rows, self._regression_share = 0, 0.0
+        self._is_faulty = np.zeros(rows.stop - rows.start, np.bool_)
+        self._allocate_trace(0)
         self._review_second = readings.head
         # Until this second, sensors that take to the regression may do so for a disturbance.
         self._disturbance_end: int | None = None
@@ -67,7 +77,7 @@ class Group:
     @property
     def has_heavy_tails(self) -> bool:
         """Whether most sensors' errors have heavier tails than a Gaussian's."""
-        return (self._regressions if self._regression_rows else self._factors).shape.index > 0
+        return (self._regressions.shape if self._regression_rows else self._factors.shape).index > 0
 
     @property
     def row_count(self) -> int:
@@ -84,11 +94,17 @@ class Group:
         # The first blocks lack neighbours, and their cost would pass for a change of regime.
         self._review_second = head + self._readings.recent_seconds // 3
 
-    def predict_block(self, index: int, start: int, end: int) -> Estimate | None:
+    @allocation_free_kernel
+    def predict_block(self, index: int, start: int, end: int) -> Prediction | None:
         """Return the prediction from the neighbours known now, or None without a model."""
         for predictor in self._prepare_predictors(index, end):
-            if prediction := predictor.predict_block(index, start, end):
-                return Estimate(prediction, predictor is self._adaptive)
+            prediction = None
+            if predictor == _FITTED:
+                prediction = self._predict_fitted(index, start, end)
+            elif predictor == _ADAPTIVE:
+                prediction = self._adaptive.predict_block(index, start, end)
+            if prediction is not None:
+                return prediction
         return None
 
     def forecast_entropies(
@@ -98,7 +114,7 @@ class Group:
 
         A forecast that `is_typical` ignores the gusts within this block, so it suits later ones.
         """
-        for predictor in self._prepare_predictors(index, end):
+        for predictor in self._list_predictors(index, end):
             if (bits := predictor.forecast_entropies(index, start, end, is_typical)) is not None:
                 return bits
         return None
@@ -107,7 +123,7 @@ class Group:
         self, index: int, start: int, end: int, expected: Sequence[tuple[int, int, int]] = ()
     ) -> FloatArray | None:
         """Return each symbol's entropy, given known blocks and `expected` (index, start, end)."""
-        for predictor in self._prepare_predictors(index, end):
+        for predictor in self._list_predictors(index, end):
             if (bits := predictor.compute_entropies(index, start, end, expected)) is not None:
                 return bits
         return None
@@ -119,34 +135,39 @@ class Group:
         return self._factors.sensors.estimate_jump_probability(index, length)
 
     def observe_block(
-        self, index: int, start: int, symbols: IntArray, estimate: Estimate | None = None
+        self, index: int, start: int, symbols: IntArray, prediction: Prediction | None = None
     ) -> float | None:
-        """Learn from verified `symbols`. Return their code length, or None without a model."""
-        if has_implausible_jumps(symbols):
-            self._faulty.add(index)
-            return None
-        self._faulty.discard(index)
-        end = start + len(symbols)
-        if estimate is None:
-            self._extend_to(end)
-        predictor = self._regressions if self._evaluations.uses_regression[index] else self._factors
-        prediction = estimate.prediction if estimate and not estimate.is_adaptive else None
-        prediction = prediction or predictor.predict_block(index, start, end)
-        if prediction:
-            cost, trace = predictor.learn_block(index, start, symbols, prediction)
-            self._history.record_cost(cost / len(symbols))
-            if prediction.is_regression and self._regression_share > _MAX_FAULTY_SHARE:
-                self._factors.weigh_trace(index, trace)
-            if self._needs_evaluation(index, cost, len(symbols)):
-                self._run_evaluation(index, start, symbols, cost)
+        """Learn from verified `symbols`. Return their code length, or None without a model.
+
+        `prediction` is the group's last one, if that was for these symbols.
+        """
+        cost = self.learn_block(index, start, symbols, prediction or get_empty_prediction())
+        return None if math.isnan(cost) else cost
+
+    @allocation_free_kernel
+    def learn_block(self, index: int, start: int, symbols: IntArray, last: Prediction) -> float:
+        """Like `observe_block`, with an empty `last` prediction and NaN instead of None."""
+        self._is_faulty[index] = has_implausible_jumps(symbols)
+        if self._is_faulty[index]:
+            return math.nan
+        length, end = len(symbols), start + len(symbols)
+        self._extend_to(end)
+        if self._trace.shape[1] != length:
+            self._allocate_trace(length)
+        self._trace[:] = 0.0
+        has_fitted = len(last.side) > 0 and not last.is_adaptive
+        fitted = last if has_fitted else self._predict_fitted(index, start, end)
+        cost = math.nan
+        if fitted is None:
+            self._trace_unpredicted(symbols)
         else:
-            cost, trace = None, create_trace(symbols)
-        if self._adaptive.is_preferred or cost is None or self._is_costly(cost / len(symbols)):
-            prediction = estimate.prediction if estimate and estimate.is_adaptive else None
-            if prediction := prediction or self._adaptive.predict_block(index, start, end):
-                cost = self._compare_adaptive(symbols, prediction, cost, trace)
-        self._history.store_trace(index, start, trace)
-        self._factors.add_trace(index, start, trace)
+            cost = self._learn_fitted(index, start, symbols, fitted)
+        if self._adaptive.is_preferred or fitted is None or self._is_costly(cost / length):
+            adaptive = last if last.is_adaptive else self._adaptive.predict_block(index, start, end)
+            if adaptive is not None:
+                cost = self._compare_adaptive(symbols, adaptive, cost)
+        self._history.store_trace(index, start, self._trace)
+        self._factors.add_trace(index, start, self._trace)
         if end >= self._review_second:
             self.review_models()
         return cost
@@ -157,6 +178,7 @@ class Group:
         first = max(start, self._readings.head - self._readings.length)
         self._history.store_trace(index, first, create_trace(symbols[first - start :]))
 
+    @interpreted_method
     def review_models(self) -> None:
         """Fit the factors again if that is due, and update the group's properties."""
         self._extend_to(self._readings.head)
@@ -178,7 +200,7 @@ class Group:
             evaluations.save_choices()
         self._regressions.shape.review_costs()
         self._adaptive.shape.review_costs()
-        self._regression_share = sum(uses_regression) / len(uses_regression)
+        self._regression_share = np.count_nonzero(uses_regression) / len(uses_regression)
         is_majority = self._regression_share > 0.5
         self._regression_rows = self._regressions.count_rows() if is_majority else 0
 
@@ -187,15 +209,48 @@ class Group:
         """Whether the factor model has kept restarting for longer than a disturbance lasts."""
         return self._disturbance_end is not None and self._history.head >= self._disturbance_end
 
-    def _prepare_predictors(
-        self, index: int, end: int
-    ) -> tuple[FactorPredictor | RegressionPredictor | AdaptivePredictor, ...]:
+    @allocation_free_kernel
+    def _prepare_predictors(self, index: int, end: int) -> tuple[int, int]:
         """Return a sensor's predictors, best first, with their windows extended to `end`."""
-        if index in self._faulty:
-            return ()
+        if self._is_faulty[index]:
+            return _NONE, _NONE
         self._extend_to(end)
+        return (_ADAPTIVE, _FITTED) if self._adaptive.is_preferred else (_FITTED, _ADAPTIVE)
+
+    def _list_predictors(
+        self, index: int, end: int
+    ) -> list[FactorPredictor | RegressionPredictor | AdaptivePredictor]:
         fitted = self._regressions if self._evaluations.uses_regression[index] else self._factors
-        return (self._adaptive, fitted) if self._adaptive.is_preferred else (fitted, self._adaptive)
+        order = self._prepare_predictors(index, end)
+        return [fitted if each == _FITTED else self._adaptive for each in order if each != _NONE]
+
+    def _predict_fitted(self, index: int, start: int, end: int) -> Prediction | None:
+        if self._evaluations.uses_regression[index]:
+            return self._regressions.predict_block(index, start, end)
+        return self._factors.predict_block(index, start, end)
+
+    def _learn_fitted(
+        self, index: int, start: int, symbols: IntArray, prediction: Prediction
+    ) -> float:
+        trace = self._trace
+        if not prediction.is_regression:
+            cost = self._factors.learn_block(index, start, symbols, prediction, trace)
+        else:
+            cost = self._regressions.learn_block(index, start, symbols, prediction, trace)
+            if self._regression_share > _MAX_FAULTY_SHARE:
+                self._factors.weigh_trace(index, trace)
+        self._history.record_cost(cost / len(symbols))
+        if self._needs_evaluation(index, cost, len(symbols)):
+            self._run_evaluation(index, start, symbols, cost)
+        return cost
+
+    @interpreted_method
+    def _allocate_trace(self, length: int) -> None:
+        self._trace = np.empty((TRACE_ROWS, length))
+
+    @interpreted_method
+    def _trace_unpredicted(self, symbols: IntArray) -> None:
+        self._trace[:] = create_trace(symbols)
 
     def _is_costly(self, bits_per_reading: float) -> bool:
         history = self._history
@@ -203,18 +258,18 @@ class Group:
             bits_per_reading > history.usual_cost + _ADAPTIVE_EVALUATION_BITS and history.is_rising
         )
 
+    @interpreted_method
     def _compare_adaptive(
-        self, symbols: IntArray, prediction: Prediction, fitted_cost: float | None,
-        trace: FloatArray,
-    ) -> float:  # fmt: skip
+        self, symbols: IntArray, prediction: Prediction, fitted_cost: float
+    ) -> float:
         """Code a block with the adaptive predictor. Return the cost under the predictor in use."""
         adaptive, was_preferred = self._adaptive, self._adaptive.is_preferred
         cost, adaptive_trace = adaptive.learn_block(symbols, prediction)
-        adaptive.record_saving(math.inf if fitted_cost is None else fitted_cost - cost)
-        if fitted_cost is not None and not was_preferred:
+        adaptive.record_saving(math.inf if math.isnan(fitted_cost) else fitted_cost - cost)
+        if not (math.isnan(fitted_cost) or was_preferred):
             return fitted_cost
         # A model of another regime takes valid readings for spikes.
-        trace[CLEANED] = adaptive_trace[CLEANED]
+        self._trace[CLEANED] = adaptive_trace[CLEANED]
         return cost
 
     def _extend_to(self, end: int) -> None:
@@ -232,6 +287,7 @@ class Group:
             return False
         return evaluations.is_running(index) or evaluations.claim_evaluation(index, cost, length)
 
+    @interpreted_method
     def _run_evaluation(self, index: int, start: int, symbols: IntArray, cost: float) -> None:
         """Code a block with the predictor that its sensor does not use, and compare the costs."""
         evaluations, regressions = self._evaluations, self._regressions
@@ -245,7 +301,8 @@ class Group:
             return
         other = self._factors if evaluations.uses_regression[index] else regressions
         if prediction := other.predict_block(index, start, start + len(symbols)):
-            other_cost = other.learn_block(index, start, symbols, prediction)[0]
+            trace = np.zeros_like(self._trace)
+            other_cost = other.learn_block(index, start, symbols, prediction, trace)
             evaluations.record_saving(index, cost - other_cost, len(symbols))
         if not (evaluations.uses_regression[index] or evaluations.is_running(index)):
             regressions.remove_sensor(index)

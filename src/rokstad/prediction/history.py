@@ -2,7 +2,15 @@
 
 import numpy as np
 
-from rokstad.arrays import BoolArray, Float32Array, FloatArray, IntArray, allocation_free_kernel
+from rokstad.arrays import (
+    BoolArray,
+    Float32Array,
+    FloatArray,
+    IntArray,
+    allocation_free_kernel,
+    inline_kernel,
+)
+from rokstad.codec.path_model import is_index
 from rokstad.codec.quantizer import INDEX_LIMIT
 from rokstad.prediction.evidence import (
     CLEANED,
@@ -21,7 +29,8 @@ from rokstad.prediction.sensor_model import (
     READING_COUNT,
     TOTAL_COST,
 )
-from rokstad.prediction.window import TimeWindow
+from rokstad.prediction.window import ReadingWindow, TimeWindow
+from rokstad.structs import compiled_struct
 
 # A second is usable once this share of the sensors that were active around it is known.
 _USABLE_SHARE = 0.85
@@ -49,21 +58,26 @@ _MAX_PLAUSIBLE_STEPS = 1 << 17
 
 def _remove_spikes(readings: FloatArray) -> FloatArray:
     """Return `readings` with NaN for spikes and for symbols that are not quantizer indices."""
-    is_index = np.abs(readings) < INDEX_LIMIT
-    if not is_index.any():
+    has_index = np.abs(readings) < INDEX_LIMIT
+    if not has_index.any():
         return np.full(len(readings), np.nan)
-    middle = np.count_nonzero(is_index) // 2
-    deviations = np.abs(readings - np.sort(readings[is_index])[middle])
-    limit = _SPIKE_DEVIATIONS * (np.sort(deviations[is_index])[middle] + 0.5)
-    return np.where(is_index & (deviations < limit), readings, np.nan)
+    middle = np.count_nonzero(has_index) // 2
+    deviations = np.abs(readings - np.sort(readings[has_index])[middle])
+    limit = _SPIKE_DEVIATIONS * (np.sort(deviations[has_index])[middle] + 0.5)
+    return np.where(has_index & (deviations < limit), readings, np.nan)
 
 
+@inline_kernel
 def has_implausible_jumps(symbols: IntArray) -> bool:
     """Return whether a block keeps jumping by more than any table's distribution spans."""
-    if abs(symbols.item(0) - symbols.item(-1)) < _MAX_PLAUSIBLE_STEPS // 16:
+    if abs(float(symbols[0]) - float(symbols[-1])) < _MAX_PLAUSIBLE_STEPS // 16:
         return False
-    indices = symbols[(symbols > -INDEX_LIMIT) & (symbols < INDEX_LIMIT)]
-    return bool(np.count_nonzero(np.abs(np.diff(indices)) > _MAX_PLAUSIBLE_STEPS) > 2)
+    jump_count, previous = 0, INDEX_LIMIT
+    for symbol in symbols:
+        if is_index(symbol):
+            jump_count += is_index(previous) and abs(symbol - previous) > _MAX_PLAUSIBLE_STEPS
+            previous = symbol
+    return jump_count > 2
 
 
 def create_trace(symbols: IntArray) -> FloatArray:
@@ -87,8 +101,22 @@ def _store_trace(
             activity[TOTAL_COST, column + time] += min(trace[COST, time], _MAX_COUNTED_COST)
 
 
+@compiled_struct
 class History:
     """The `rows` of `readings` that belong to one group, and its per-second activity."""
+
+    head: int
+    activity: TimeWindow
+    regime_start: int
+    # In bits per reading.
+    recent_cost: float
+    usual_cost: float
+    _peak_cost: float
+    _cost_gains: FloatArray
+    _block_count: int
+    _readings: ReadingWindow
+    _first_row: int
+    _length: int
 
     def __init__(self, readings: Readings, rows: slice) -> None:
         self.head = head = readings.head
@@ -96,9 +124,8 @@ class History:
         self._readings, self._rows, sensor_count = readings.window, rows, rows.stop - rows.start
         self.activity = TimeWindow(ACTIVITY_ROWS, self._length, head, np.float64(0))
         self.regime_start = head - self._length - _TRANSITION_SECONDS
-        self.recent_cost = self.usual_cost = self._peak_cost = 0.0
-        self._block_count = 0
-        self._cost_gains = [min(1 / (blocks * sensor_count), 1.0) for blocks in _COST_MEMORY_BLOCKS]
+        self._first_row = rows.start
+        self._cost_gains = np.minimum(1 / (np.array(_COST_MEMORY_BLOCKS) * sensor_count), 1.0)
 
     @property
     def is_steady(self) -> bool:
@@ -124,7 +151,7 @@ class History:
     def store_trace(self, index: int, start: int, trace: FloatArray) -> None:
         """Store the cleaned readings of a learned block. Those already known lose their weight."""
         readings, activity = self._readings, self.activity
-        series = readings.values[self._rows.start + index]
+        series = readings.values[self._first_row + index]
         _store_trace(
             trace, series, activity.values, start - readings.origin, start - activity.origin
         )

@@ -3,7 +3,8 @@
 import numpy as np
 
 from rokstad.arrays import IntArray
-from rokstad.prediction.window import TimeWindow
+from rokstad.prediction.window import ReadingWindow
+from rokstad.structs import compiled_struct
 
 FIT_SECONDS = 1500
 # What a prediction may read before its block.
@@ -23,6 +24,7 @@ def get_open_seconds(block_length: int) -> int:
     return max(get_recent_seconds(block_length), FIT_SECONDS - _LOOKBACK_SECONDS)
 
 
+@compiled_struct
 class Readings:
     """`window` holds at least `length` seconds before `head`, in quantizer steps, or NaN.
 
@@ -30,11 +32,14 @@ class Readings:
     The blocks of a row's sensor end at the seconds that are congruent to its entry in `phases`.
     """
 
+    head: int
+    window: ReadingWindow
+
     def __init__(self, phases: IntArray, block_length: int, head: int) -> None:
         self.phases, self.block_length, self.head = phases, block_length, head
         self.recent_seconds = get_recent_seconds(block_length)
         self.length = get_open_seconds(block_length) + _LOOKBACK_SECONDS
-        self.window = TimeWindow(len(phases), self.length, head, np.float32(np.nan))
+        self.window = ReadingWindow(len(phases), self.length, head, np.float32(np.nan))
 
     def move_to(self, head: int) -> None:
         """Make `head` the newest block end."""

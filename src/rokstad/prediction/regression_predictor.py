@@ -13,11 +13,11 @@ from rokstad.codec.distribution import get_table, get_tables
 from rokstad.codec.regression_path import ENERGY, RELEVANT_ENERGY, TERM_COUNT, TERM_WEIGHTS
 from rokstad.prediction import gaps, sensor_model
 from rokstad.prediction import regression_kernels as kernels
-from rokstad.prediction.evidence import TRACE_ROWS
 from rokstad.prediction.history import History
 from rokstad.prediction.readings import Readings
 from rokstad.prediction.regression import Regression, find_sample
 from rokstad.prediction.shapes import ShapeChoice
+from rokstad.structs import compiled_struct, interpreted_method
 
 # Of the terms of `regression_path.get_variance_terms`.
 _INITIAL_TERM_WEIGHTS = (0.3, 0.15, 0.2, 0.15, 0.15, 0.1, 0.03)
@@ -52,11 +52,14 @@ class _Sensor:
         self.energies: FloatArray = np.ones(2)
 
 
+@compiled_struct
 class RegressionPredictor:
     """The regressions of a group whose first sensor is `first_row` of `readings`.
 
     The sensors share the weights of the variance's terms, and the shape of the distribution.
     """
+
+    shape: ShapeChoice
 
     def __init__(self, readings: Readings, history: History, first_row: int) -> None:
         self.shape = ShapeChoice()
@@ -80,6 +83,7 @@ class RegressionPredictor:
         """Discard a sensor's regression."""
         del self._sensors[index]
 
+    @interpreted_method
     def predict_block(self, index: int, start: int, end: int) -> path.Prediction:
         """Return the prediction from the neighbours known now."""
         sensor = self._sensors[index]
@@ -87,7 +91,7 @@ class RegressionPredictor:
         self._complete_side(sensor, start, side, sensor.state)
         state = sensor.state.copy()
         state[regression_path.LAGS :] = sensor.regression.gather_lags(start)
-        return path.Prediction(side, sensor.parameters, state, get_table(self.shape.index), True)
+        return path.Prediction(side, sensor.parameters, state, self.shape.index, is_regression=True)
 
     def forecast_entropies(self, index: int, start: int, end: int, is_typical: bool) -> FloatArray:
         """Return each symbol's expected bits, if all earlier periodic blocks arrive first."""
@@ -110,12 +114,14 @@ class RegressionPredictor:
         expected_ends = np.maximum(known_ends, block_ends[features.rows] + features.lags)
         return self._estimate_entropies(index, start, end, known_ends, expected_ends, False)
 
+    @interpreted_method
     def learn_block(
-        self, index: int, start: int, symbols: IntArray, prediction: path.Prediction
-    ) -> tuple[float, FloatArray]:
-        """Learn from verified `symbols`. Return their code length, and their trace."""
+        self, index: int, start: int, symbols: IntArray, prediction: path.Prediction,
+        trace: FloatArray,
+    ) -> float:  # fmt: skip
+        """Learn from verified `symbols`, fill their zero `trace`, and return their code length."""
         sensor, length = self._sensors[index], len(symbols)
-        trace, gradients = np.zeros((TRACE_ROWS, length)), np.zeros((length, TERM_COUNT))
+        gradients = np.zeros((length, TERM_COUNT))
         cost, scale_excess = kernels.learn_block(
             symbols, prediction.side, sensor.parameters, prediction.state, sensor.gap_counts,
             get_tables(), self.shape.index, self.shape.costs, gradients, trace,
@@ -130,7 +136,7 @@ class RegressionPredictor:
         steps = dposv(self._term_information + _TERM_PRECISION, gradients.sum(axis=0))[1]
         weights = self._term_weights * np.exp(steps)
         self._term_weights = np.minimum(np.maximum(weights, _MIN_TERM_WEIGHT), _MAX_TERM_WEIGHT)
-        return cost, trace
+        return cost
 
     def _find_known_ends(self, index: int, start: int) -> IntArray:
         regression = self._sensors[index].regression

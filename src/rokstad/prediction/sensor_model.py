@@ -125,14 +125,15 @@ def compute_entropies(side: FloatArray, table: Float32Array, level: float) -> Fl
     `level` of NaN says that this is unknown.
     """
     entropies = np.zeros(len(side))
-    _fill_entropies(side, table, level, entropies)
+    fill_entropies(side, table, level, entropies)
     return entropies
 
 
 @allocation_free_kernel
-def _fill_entropies(
+def fill_entropies(
     side: FloatArray, table: Float32Array, level: float, entropies: FloatArray
 ) -> None:
+    """Fill zero `entropies` with the result of `compute_entropies`."""
     for time in range(len(side)):
         row = path.get_table_row(side[time, path.SCALE_INDEX])
         if row > _MAX_SHARP_ROW or math.isnan(level):

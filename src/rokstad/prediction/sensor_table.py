@@ -1,16 +1,16 @@
 """What a group has learned about each of its sensors, and how that carries over to a new model."""
 
 import math
-from array import array
 
 import numpy as np
 
-from rokstad.arrays import BoolArray, FloatArray
+from rokstad.arrays import BoolArray, FloatArray, FloatMatrix, IntArray
 from rokstad.codec import factor_path
 from rokstad.codec import path_model as path
 from rokstad.codec.distribution import QUANTIZER_VARIANCE
 from rokstad.prediction import sensor_model
 from rokstad.prediction.factor_fit import FactorModel, compute_means, estimate_factors
+from rokstad.structs import compiled_struct
 
 # A sensor that lacked neighbours for a while may have taken the signal for its own noise. It
 # starts afresh if its online noise exceeds what a new fit finds by this factor.
@@ -22,12 +22,18 @@ _MAX_LEVEL_DEVIATIONS = 6.0
 _MIN_RELIABLE_SHARE = 0.5
 
 
+@compiled_struct
 class SensorTable:
     """One row per sensor. `state_seconds` is the end of the block that `states` follows."""
 
+    states: FloatMatrix
+    state_seconds: IntArray
+    parameters: FloatMatrix
+    statistics: FloatMatrix
+
     def __init__(self, sensor_count: int, head: int) -> None:
         self.states = np.zeros((sensor_count, path.STATE_SIZE))
-        self.state_seconds = array("q", [head]) * sensor_count
+        self.state_seconds = np.full(sensor_count, head)
         self.parameters = np.zeros((sensor_count, factor_path.PARAMETER_COUNT))
         self.statistics = np.zeros((sensor_count, sensor_model.STATISTICS_SIZE))
         self._fitted_levels: FloatArray = np.zeros(sensor_count)
@@ -35,7 +41,7 @@ class SensorTable:
 
     def estimate_jump_probability(self, index: int, length: int) -> float:
         """Return the probability of a jump in `length` readings. One past jump predicts none."""
-        rate = self.statistics.item(index, sensor_model.JUMP_RATE)
+        rate = float(self.statistics[index, sensor_model.JUMP_RATE])
         rate -= 1 / sensor_model.JUMP_MEMORY_READINGS
         return 1 - math.exp(-length * rate) if rate > 0 else 0.0
 

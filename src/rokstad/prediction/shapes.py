@@ -2,7 +2,9 @@
 
 import numpy as np
 
+from rokstad.arrays import FloatArray
 from rokstad.codec.distribution import SHAPE_COUNT
+from rokstad.structs import compiled_struct
 
 # Moderate tails, until errors have been seen.
 _INITIAL_SHAPE = 1
@@ -10,8 +12,12 @@ _INITIAL_SHAPE = 1
 _COST_DECAY = 0.98
 
 
+@compiled_struct
 class ShapeChoice:
     """`index` is the shape with the lowest recent `costs`, which the learning kernels add to."""
+
+    index: int
+    costs: FloatArray
 
     def __init__(self) -> None:
         self.index, self.costs = _INITIAL_SHAPE, np.zeros(SHAPE_COUNT)

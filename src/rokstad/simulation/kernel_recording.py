@@ -44,10 +44,12 @@ def record_signatures() -> str:
 def list_signatures() -> str:
     """Return a line for each signature that this process has compiled or loaded."""
     lines = {
-        json.dumps([f"{value.__module__}:{value.__name__}", *map(encode_type, signature)]) + "\n"
+        json.dumps([f"{value.__module__}:{value.__qualname__}", *map(encode_type, signature)])
+        + "\n"
         for name, module in list(sys.modules.items())
         if name.startswith("rokstad.")
-        for value in vars(module).values()
+        for member in vars(module).values()
+        for value in (vars(member).values() if isinstance(member, type) else [member])
         if isinstance(value, Dispatcher)
         for signature in value.signatures
     }

@@ -1,0 +1,171 @@
+"""Objects whose fields both Python and kernels read and write.
+
+A link yields a few blocks per second, too few for NumPy, and the interpreter would spend more on
+each than its search does. So the state that every block touches is in C structs, and the methods
+that run for every block are kernels. Rare decisions use the same objects from Python.
+
+| Method or property    | Called from Python | Called from a kernel    |
+|-----------------------|--------------------|-------------------------|
+| Undecorated           | Interpreted        | Compiled into the caller|
+| A kernel              | Compiled           | Called through Python   |
+| `interpreted_method`  | Interpreted        | Called through Python   |
+
+A call through Python takes under a microsecond. It keeps each kernel small, and so quick to
+compile. Its arguments are positional, its annotation gives the type of its result, and it must not
+keep an array argument, or replace an array that its caller is using.
+
+Numba's `jitclass` cannot be cached on disk, and Python reads a field of a `structref` through a
+kernel call. Here it reads a `ctypes` field.
+"""
+
+import copy
+import ctypes
+import functools
+import inspect
+import typing
+from collections.abc import Callable
+from types import NoneType, UnionType
+from typing import Annotated, Any, TypeVar, cast
+
+import numpy as np
+from numba import extending, from_dtype
+from numba.core import types
+
+from rokstad.arrays import INLINE_OPTIONS
+from rokstad.struct_types import StructType, register_python_call
+
+_Class = TypeVar("_Class", bound=type)
+_Function = TypeVar("_Function", bound=Callable[..., object])
+_SCALAR_TYPES = {bool: types.boolean, int: types.int64, float: types.float64}
+_C_TYPES = {bool: ctypes.c_bool, int: ctypes.c_int64, float: ctypes.c_double}
+# The words of Numba's array representation, besides the shape and the strides.
+_ARRAY_WORDS = 5
+_interpreted_methods: set[object] = set()
+
+
+def interpreted_method(function: _Function) -> _Function:
+    """Let kernels call a method of a `compiled_struct` that Numba cannot, or need not, compile."""
+    _interpreted_methods.add(function)
+    return function
+
+
+def compiled_struct(cls: _Class) -> _Class:
+    """Store the fields that the body of `cls` annotates in a C struct, which kernels can take.
+
+    A field is a `bool`, a 64-bit `int`, a `float`, a contiguous array, a struct or a list of
+    structs. Scalars start at zero. The others must be assigned before a kernel reads them, and only
+    Python may assign them. A list must not be changed in place. Other attributes are Python's.
+    """
+    namespace = {name: each for name, each in vars(cls).items() if name != "__weakref__"}
+    namespace.pop("__dict__", None)
+    namespace |= {"__new__": _create_struct, "__deepcopy__": _copy_struct}
+    namespace |= {"__hash__": object.__hash__, "_fields_": [("python object", ctypes.c_void_p)]}
+    fields = {}
+    for name, annotation in inspect.get_annotations(cls).items():
+        field_type, c_name, c_type = _get_type(annotation), name, _C_TYPES.get(annotation)
+        if c_type is None:
+            word_count = _ARRAY_WORDS + 2 * field_type.ndim if hasattr(field_type, "ndim") else 1
+            c_name, c_type = f"{name} words", ctypes.c_int64 * word_count
+            namespace[name] = _Reference(name, field_type)
+        namespace["_fields_"].append((c_name, c_type))
+        fields[name] = c_name, field_type
+    bases = [each for each in cls.__bases__ if each is not object]
+    struct: Any = type(cls.__name__, (*bases, ctypes.Structure), namespace)
+    # The kernel cache pickles this class by its qualified name.
+    struct.NumbaType = type("NumbaType", (StructType,), {"__module__": cls.__module__})
+    struct.NumbaType.__qualname__ = f"{cls.__qualname__}.NumbaType"
+    struct.NumbaType.class_path = f"{cls.__module__}:{cls.__qualname__}"
+    struct.NumbaType.layout = {
+        name: (getattr(struct, c_name).offset, field_type)
+        for name, (c_name, field_type) in fields.items()
+    }
+    struct._numba_type_ = struct.NumbaType()
+    extending.typeof_impl.register(struct)(lambda *_: struct._numba_type_)
+    extending.register_model(struct.NumbaType)(extending.models.OpaqueModel)
+    for name, member in inspect.getmembers_static(cls):
+        if not name.startswith("__"):
+            _register_member(struct.NumbaType, name, member)
+    return cast(_Class, struct)
+
+
+def _get_type(annotation: Any) -> types.Type:
+    """Return Numba's type for the annotation of a field or a result."""
+    origin, arguments = typing.get_origin(annotation), typing.get_args(annotation)
+    if annotation in (None, NoneType):
+        return types.none
+    if origin is None:
+        return _SCALAR_TYPES.get(annotation) or annotation._numba_type_
+    if origin is UnionType:
+        return types.Optional(_get_type(arguments[0]))
+    if origin is tuple:
+        return types.Tuple.from_types(list(map(_get_type, arguments)))
+    if origin is Annotated:
+        return _get_type(arguments[0]).copy(ndim=arguments[1])
+    if origin is list:
+        return types.Array(_get_type(arguments[0]), 1, "C")
+    return types.Array(from_dtype(np.dtype(typing.get_args(arguments[1])[0])), 1, "C")
+
+
+def _register_member(type_class: type[StructType], name: str, member: Any) -> None:
+    options = {"jit_options": INLINE_OPTIONS, "strict": False}
+    if isinstance(member, property):
+        extending.overload_attribute(type_class, name, **options)(lambda _self: member.fget)
+    elif not inspect.isfunction(function := getattr(member, "py_func", member)):
+        return
+    elif function is not member or function in _interpreted_methods:
+        register_python_call(
+            type_class, name, lambda: _get_type(function.__annotations__["return"])
+        )
+    else:
+        select_function = functools.wraps(function)(lambda *_, **_keywords: function)
+        extending.overload_method(type_class, name, **options)(select_function)
+
+
+def _create_struct(cls: Any, *_arguments: object, **_keywords: object) -> object:
+    instance = ctypes.Structure.__new__(cls)
+    setattr(instance, "python object", id(instance))
+    return instance
+
+
+def _copy_struct(original: Any, memo: dict[int, object]) -> object:
+    duplicate = memo[id(original)] = type(original).from_buffer_copy(original)
+    setattr(duplicate, "python object", id(duplicate))
+    for name, value in vars(original).items():
+        if name.isidentifier():
+            setattr(duplicate, name, copy.deepcopy(value, memo))
+    return duplicate
+
+
+class _Reference:
+    """A field that holds an array, a struct or a list of structs, and keeps it alive.
+
+    It has no `__get__`, so Python reads the instance's dictionary directly.
+    """
+
+    def __init__(self, name: str, field_type: types.Type) -> None:
+        self._name, self._type = name, field_type
+
+    def __set__(self, instance: Any, value: Any) -> None:
+        words: tuple[int, ...]
+        if isinstance(self._type, StructType):
+            words = (self._get_address(self._type, value),)
+        elif isinstance(item_type := self._type.dtype, StructType):
+            addresses = np.array([self._get_address(item_type, each) for each in value], np.intp)
+            vars(instance)[f"{self._name} addresses"], words = addresses, _list_words(addresses)
+        else:
+            actual = from_dtype(value.dtype), value.ndim, value.flags.c_contiguous
+            if actual != (item_type, self._type.ndim, True):
+                raise TypeError(f"{self._name} must be an {self._type}, got {actual}")
+            words = _list_words(value)
+        setattr(instance, f"{self._name} words", words)
+        vars(instance)[self._name] = value
+
+    def _get_address(self, struct_type: StructType, value: Any) -> int:
+        if getattr(value, "_numba_type_", None) is not struct_type:
+            raise TypeError(f"{self._name} must hold a {struct_type}, got {type(value).__name__}")
+        return ctypes.addressof(value)
+
+
+def _list_words(array: Any) -> tuple[int, ...]:
+    """Return Numba's representation of an `array` that is not reference-counted."""
+    return 0, 0, array.size, array.itemsize, array.ctypes.data, *array.shape, *array.strides
