@@ -1,6 +1,7 @@
 """Child processes that do not outlive their parent, and orderly shutdown on signals."""
 
 import asyncio
+import contextlib
 import ctypes
 import signal
 import subprocess
@@ -130,11 +131,11 @@ async def run_until_first_result(*coroutines: Coroutine[object, object, None]) -
         await asyncio.wait(tasks)
 
 
-async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> None:
-    """Wait until `event` is set or the timeout expires, then clear it."""
-    timer = asyncio.get_running_loop().call_later(timeout_seconds, event.set)
-    try:
-        await event.wait()
-    finally:
-        timer.cancel()
-        event.clear()
+async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> bool:
+    """Wait until `event` is set, then clear it. Return False if the timeout expired instead."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            await event.wait()
+    is_set = event.is_set()
+    event.clear()
+    return is_set

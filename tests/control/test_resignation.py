@@ -4,12 +4,12 @@ import asyncio
 from unittest.mock import Mock
 
 from rokstad.node.control.membership import Membership
-from rokstad.node.etcd.client import EtcdEntry
+from rokstad.node.etcd.client import EtcdEntry, EtcdVersion
 from tests.support.configurations import build_configuration
 
 
 class MemoryEtcd:
-    raft_term = 1
+    version = EtcdVersion(raft_term=1)
 
     def __init__(self):
         self._entries, self._revision = {}, 0
@@ -30,7 +30,9 @@ def test_link_visits_every_replica_also_after_all_have_resigned():
     configuration, etcd = build_configuration(5, link_count=1), MemoryEtcd()
     contexts, memberships = {}, []
     for lease_id, name in enumerate(configuration.nodes, 1):
-        context = Mock(configuration=configuration, owners={}, resigned_links=set())
+        context = Mock(
+            configuration=configuration, owners={}, live_nodes=set(), resigned_links=set()
+        )
         context.name, context.transport.refusal_times = name, {}
         contexts[name] = context
         memberships.append(Membership(context, etcd, Mock(lease_id=lease_id)))

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Mapping
 
@@ -17,14 +18,17 @@ from rokstad.net.calls import Call, OneWayCall
 from rokstad.node.control.failure_detection import LeaseTracker
 from rokstad.node.etcd.client import EtcdClient, EtcdEntry
 from rokstad.node.etcd.keys import NODE_PREFIX, OWNERS_KEY, STATE_PREFIX, VERSION_KEY
-from rokstad.node.etcd.lease import LEASE_TTL_SECONDS, RENEWAL_SECONDS, Lease
+from rokstad.node.etcd.lease import LEASE_TTL_SECONDS, RENEWAL_SECONDS, Lease, Renewal
 from rokstad.ownership.ownership_transfers import OwnershipTransfers
 from rokstad.processes import run_concurrently, wait_for_event
 
 _REFRESH = OneWayCall("membership.refresh", type(None))
 PING = Call("membership.ping", type(None), type(None))
-# The usual interval between reads of the state in etcd.
+# The interval between the coordinator's reads of the state in etcd.
 _POLL_SECONDS = 1.0
+# Other nodes read it when a renewal of their lease shows a change. A member that is slow to apply
+# changes could hide one, so they also read it at this interval.
+_MAX_POLL_SECONDS = 15.0
 # The interval after a sign of a failure, and while this node has no lease.
 _FAST_POLL_SECONDS = 0.25
 # Polling is fast for this long after a sign of a failure, so that an expiry is seen at once.
@@ -54,11 +58,14 @@ class Membership:
         self._etcd = etcd
         self._lease = lease
         self._nodes: dict[str, EtcdEntry] = {}
+        self._coordinator: str | None = None
         self._owners_entry = EtcdEntry(OWNERS_KEY)
         self._leases = LeaseTracker()
         self._groups: tuple[Inventory, list[LinkGroup]] = ({}, [])
         self._election_inputs: object = None
-        self._lease_deadline = self._fast_poll_deadline = self._resigned_deadline = 0.0
+        # The start of the last read that showed this node as live, with its lease and version.
+        self._live_read: Renewal | None = None
+        self._fast_poll_deadline = self._resigned_deadline = 0.0
         self._rebalance_deadline = 0.0
         self._resignation_count = 0
         self._is_pinging = False
@@ -69,14 +76,14 @@ class Membership:
         PING.register_handler(context.transport, lambda _: asyncio.sleep(0))
         _REFRESH.register_handler(context.transport, lambda _: self._refresh.set())
         context.transport.add_disconnect_listener(self._handle_disconnect)
+        lease.on_version_change = self._handle_version_change
 
     def has_lease(self) -> bool:
-        """Return whether a recent linearizable read showed this node as live."""
-        return time.monotonic() < self._lease_deadline
+        """Return whether the state that shows this node as live was current recently."""
+        return time.monotonic() < self._get_confirmation_time() + LEASE_TTL_SECONDS
 
     def is_coordinator(self) -> bool:
-        oldest = min(self._nodes, key=lambda name: self._nodes[name].create_revision, default=None)
-        return oldest == self._context.name and self.has_lease()
+        return self._coordinator == self._context.name and self.has_lease()
 
     def get_groups(self) -> list[LinkGroup]:
         inventory = self._context.configuration.links
@@ -114,8 +121,35 @@ class Membership:
                 # Their causes may end with the outage. Owners repeat those that remain valid.
                 self._context.resigned_links.clear()
                 self._fast_poll_deadline = time.monotonic() + _FAST_POLL_DURATION_SECONDS
-            is_fast = time.monotonic() < self._fast_poll_deadline or not self.has_lease()
-            await wait_for_event(self._refresh, _FAST_POLL_SECONDS if is_fast else _POLL_SECONDS)
+            await self._wait_until_read_due()
+
+    async def _wait_until_read_due(self) -> None:
+        now = time.monotonic()
+        if now < self._fast_poll_deadline or not self.has_lease():
+            await wait_for_event(self._refresh, _FAST_POLL_SECONDS)
+        elif self.is_coordinator():
+            await wait_for_event(self._refresh, _POLL_SECONDS)
+        else:
+            # An overdue renewal is the sign of an etcd election, which `_read_state` looks for.
+            timeout_seconds = _POLL_SECONDS
+            deadline = now + _MAX_POLL_SECONDS
+            while not await wait_for_event(self._refresh, timeout_seconds):
+                due_time = self._get_confirmation_time() + RENEWAL_SECONDS + _FAST_POLL_SECONDS
+                timeout_seconds = min(due_time, deadline) - time.monotonic()
+                if timeout_seconds <= 0 or self._context.resigned_links:
+                    break
+
+    def _get_confirmation_time(self) -> float:
+        """Return the last time at which the state that was read was current, and had this node."""
+        read, renewal = self._live_read, self._lease.renewal
+        if read is None:
+            return -math.inf
+        is_unchanged = (renewal.lease_id, renewal.version) == (read.lease_id, read.version)
+        return max(read.start_time, renewal.start_time) if is_unchanged else read.start_time
+
+    def _handle_version_change(self) -> None:
+        if self._lease.renewal.version != self._etcd.version:
+            self._refresh.set()
 
     def _request_election(self) -> None:
         self._election_inputs = None
@@ -139,7 +173,7 @@ class Membership:
         context = self._context
         while await self._slow_read.wait():
             sent_at, nodes = time.monotonic(), context.live_nodes
-            term = self._unprobed_term or self._etcd.raft_term
+            term = self._unprobed_term or self._etcd.version.raft_term
             self._is_pinging, self._unprobed_term = True, 0
             responses = await PING.gather_replies(
                 context.transport, nodes, None, _PING_TIMEOUT_SECONDS
@@ -154,21 +188,21 @@ class Membership:
 
     async def _revoke_failed_nodes(self) -> None:
         refusal_times, now = self._context.transport.refusal_times, time.monotonic()
-        term = self._etcd.raft_term
+        term = self._etcd.version.raft_term
         for name in self._leases.find_failed_nodes(refusal_times, raft_term=term, now=now):
             await self._etcd.revoke_lease(self._nodes[name].lease)
             self._leases.record_revocation(name, now=now)
             self._broadcast_refresh()
 
     async def _read_state(self) -> None:
-        context, started, term = self._context, time.monotonic(), self._etcd.raft_term
+        context, started, term = self._context, time.monotonic(), self._etcd.version.raft_term
         timer = asyncio.get_running_loop().call_later(_FAST_POLL_SECONDS, self._slow_read.set)
         try:
             entries = await self._etcd.get_entries(STATE_PREFIX)
         finally:
             timer.cancel()
         # A short election delays no read, but extends the leases all the same.
-        if term != self._etcd.raft_term and not self._is_pinging:
+        if term != self._etcd.version.raft_term and not self._is_pinging:
             self._unprobed_term = term
         if self._unprobed_term:
             self._slow_read.set()
@@ -177,11 +211,18 @@ class Membership:
         self.version_value = entries.get(VERSION_KEY, EtcdEntry(VERSION_KEY)).value
         keys = {name: NODE_PREFIX + name.encode() for name in context.configuration.nodes}
         self._nodes = {name: entries[key] for name, key in keys.items() if key in entries}
+        self._coordinator = min(
+            self._nodes, key=lambda name: self._nodes[name].create_revision, default=None
+        )
         # A node can start and register during a slow read, so `started` would be too early.
         leases = {name: entry.lease for name, entry in self._nodes.items()}
         self._leases.observe_leases(leases, now=time.monotonic())
-        is_live = self._lease.lease_id in leases.values()
-        self._lease_deadline = started + LEASE_TTL_SECONDS if is_live else 0.0
+        lease_id, self._live_read = self._lease.lease_id, None
+        if lease_id is not None and lease_id in leases.values():
+            self._live_read = Renewal(lease_id, started, self._etcd.version)
+        if context.live_nodes - self._nodes.keys() and self._coordinator:
+            # No node announces an expiry, and the first renewal to show one is rarely its own.
+            _REFRESH.send_message(context.transport, self._coordinator, None)
 
         # A new etcd cluster has no owners. The known ones stay until they are written back.
         owners, entry = context.owners, entries.get(OWNERS_KEY, EtcdEntry(OWNERS_KEY))

@@ -1,18 +1,19 @@
 """The few etcd calls that the control plane needs, through etcd's JSON gateway.
 
-journal/030-control-plane.md explains why it polls and does not watch.
+journal/030-control-plane.md explains why it does not watch.
 """
 
 import asyncio
 import ssl
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from itertools import cycle, islice
 
-import httpx
+import aiohttp
 import msgspec
 
 from rokstad.configuration.model import NodeInfo, format_url
-from rokstad.errors import UnavailableError
+from rokstad.errors import DECODE_ERRORS, UnavailableError
 
 # The default wait before an unanswered request is also sent to another member.
 _READ_HEDGE_SECONDS = 0.5
@@ -21,7 +22,12 @@ _WRITE_HEDGE_SECONDS = 1.5
 _MAX_ATTEMPTS = 10
 _MAX_OUTSTANDING_PER_MEMBER = 2
 _ATTEMPT_TIMEOUT_SECONDS = 8.0
+_CLOSE_TIMEOUT_SECONDS = 0.1
+# Longer than the interval of any periodic call, since a TLS handshake costs as much as ten calls.
+_IDLE_CONNECTION_SECONDS = 60.0
 _GRPC_NOT_FOUND = 5
+# This call is a stream, which the gateway offers as a WebSocket.
+_RENEWAL_PATH = "lease/keepalive"
 # These calls have their intended effect if the lease or member does not exist.
 _DELETION_PATHS = ("lease/revoke", "cluster/member/remove")
 
@@ -40,15 +46,19 @@ class EtcdMember(msgspec.Struct):
     is_learner: bool = msgspec.field(name="isLearner", default=False)
 
 
-class _Header(msgspec.Struct):
+class EtcdVersion(msgspec.Struct, frozen=True):
+    """The header of a response. `revision` grows with each change of a key."""
+
     cluster_id: int = 0
+    revision: int = 0
+    # It changes with every election of an etcd leader.
     raft_term: int = 0
 
 
 class _Response(msgspec.Struct):
     """The fields of all responses. etcd omits zero values and writes integers as strings."""
 
-    header: _Header = msgspec.field(default_factory=_Header)
+    header: EtcdVersion = EtcdVersion()
     entries: list[EtcdEntry] = msgspec.field(name="kvs", default_factory=list)
     members: list[EtcdMember] = []
     succeeded: bool = False
@@ -67,19 +77,28 @@ class EtcdClient:
     """Calls any of `get_nodes()`, or raises `UnavailableError`. Reads are linearizable."""
 
     def __init__(self, tls: ssl.SSLContext, get_nodes: Callable[[], Sequence[NodeInfo]]) -> None:
-        # As of the latest `get_entries`. It changes with every election of an etcd leader.
-        self.raft_term = 0
+        # As of the latest `get_entries`.
+        self.version = EtcdVersion()
+        self._tls = tls
         self._get_nodes = get_nodes
         self._preferred_node = ""
         # Slow requests are not cancelled, because that closes their connections. On a machine that
         # is short of CPU, the next TLS handshake would be cancelled too, indefinitely.
         self._outstanding: dict[str, set[asyncio.Task[_Response]]] = {}
+        # By URL: a stream of renewals with no outstanding request.
+        self._idle_streams: dict[str, aiohttp.ClientWebSocketResponse] = {}
+
+    @cached_property
+    def _http(self) -> aiohttp.ClientSession:
+        connector = aiohttp.TCPConnector(
+            ssl=self._tls,
+            resolver=aiohttp.ThreadedResolver(),
+            use_dns_cache=False,
+            keepalive_timeout=_IDLE_CONNECTION_SECONDS,
+        )
         # With this header, a member that has no leader refuses a request instead of blocking.
-        self._http = httpx.AsyncClient(
-            verify=tls,
-            trust_env=False,
-            timeout=_ATTEMPT_TIMEOUT_SECONDS,
-            headers={"Grpc-Metadata-hasleader": "true"},
+        return aiohttp.ClientSession(
+            connector=connector, headers={"Grpc-Metadata-hasleader": "true"}
         )
 
     async def aclose(self) -> None:
@@ -87,7 +106,7 @@ class EtcdClient:
         for attempt in attempts:
             attempt.cancel()
         await asyncio.gather(*attempts, return_exceptions=True)
-        await self._http.aclose()
+        await self._http.close()
 
     async def probe_quorum(self) -> int | None:
         """Return the id of the etcd cluster if it has a quorum."""
@@ -101,9 +120,13 @@ class EtcdClient:
         response = await self._post("kv/range", {"key": key})
         return response.entries[0] if response.entries else EtcdEntry(key)
 
-    async def get_entries(self, prefix: bytes) -> dict[bytes, EtcdEntry]:
-        response = await self._post("kv/range", {"key": prefix, "range_end": prefix + b"\xff"})
-        self.raft_term = response.header.raft_term
+    async def get_entries(
+        self, prefix: bytes, *, member: NodeInfo | None = None
+    ) -> dict[bytes, EtcdEntry]:
+        """Return the entries under `prefix`. With `member`, no other member is asked."""
+        request = {"key": prefix, "range_end": prefix + b"\xff"}
+        response = await self._post("kv/range", request, member=member)
+        self.version = response.header
         return {entry.key: entry for entry in response.entries}
 
     async def compare_and_put(
@@ -122,10 +145,10 @@ class EtcdClient:
         request = {"TTL": ttl_seconds}
         return (await self._post("lease/grant", request, _WRITE_HEDGE_SECONDS)).lease_id
 
-    async def renew_lease(self, lease_id: int) -> bool:
-        """Return False if the lease has expired."""
-        result = (await self._post("lease/keepalive", {"ID": str(lease_id)})).result
-        return result is not None and result.ttl_seconds > 0
+    async def renew_lease(self, lease_id: int) -> EtcdVersion | None:
+        """Return the version of the member that answered, or None if the lease has expired."""
+        result = (await self._post(_RENEWAL_PATH, {"ID": str(lease_id)})).result
+        return result.header if result and result.ttl_seconds > 0 else None
 
     async def revoke_lease(self, lease_id: int) -> None:
         await self._post("lease/revoke", {"ID": str(lease_id)})
@@ -133,6 +156,10 @@ class EtcdClient:
     async def list_members(self) -> list[EtcdMember]:
         # etcd 3.4 lists members from local state. A linearizable read brings that up to date.
         await self.get_entry(b"probe")
+        return await self.list_known_members()
+
+    async def list_known_members(self) -> list[EtcdMember]:
+        """Return the members as of the last read through the same member, or later."""
         return (await self._post("cluster/member/list", {})).members
 
     async def add_learner(self, peer_url: str) -> list[EtcdMember]:
@@ -148,11 +175,17 @@ class EtcdClient:
         await self._post("cluster/member/remove", {"ID": str(member_id)}, _WRITE_HEDGE_SECONDS)
 
     async def _post(
-        self, path: str, request: object, hedge_seconds: float = _READ_HEDGE_SECONDS
+        self,
+        path: str,
+        request: object,
+        hedge_seconds: float = _READ_HEDGE_SECONDS,
+        *,
+        member: NodeInfo | None = None,
     ) -> _Response:
         """Ask one more member after each failure or `hedge_seconds`; return the first success."""
         content = msgspec.json.encode(request)
-        nodes = sorted(self._get_nodes(), key=lambda node: node.name != self._preferred_node)
+        nodes = [member] if member else list(self._get_nodes())
+        nodes.sort(key=lambda node: node.name != self._preferred_node)
         attempts: dict[asyncio.Task[_Response], str] = {}
         reason = ""
         for index, node in enumerate(islice(cycle(nodes), _MAX_ATTEMPTS)):
@@ -178,10 +211,29 @@ class EtcdClient:
     async def _post_once(self, node: NodeInfo, path: str, content: bytes) -> _Response:
         url = f"{format_url(node.host, node.etcd_client_port)}/v3/{path}"
         try:
-            reply = await self._http.post(url, content=content)
-            response = _decoder.decode(reply.content)
-        except (httpx.HTTPError, OSError, msgspec.DecodeError) as error:
-            return _Response(error=repr(error))
+            async with asyncio.timeout(_ATTEMPT_TIMEOUT_SECONDS):
+                if path == _RENEWAL_PATH:
+                    return await self._exchange_messages(url, content)
+                reply = await self._http.post(url, data=content)
+                body = await reply.read()
+            response = _decoder.decode(body)
+        except (aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError, *DECODE_ERRORS) as error:
+            return _Response(error=f"{type(error).__name__}: {error}")
         if response.code == _GRPC_NOT_FOUND and path in _DELETION_PATHS:
             return _Response()
-        return response if reply.is_success else _Response(error=response.error or reply.text)
+        return response if reply.ok else _Response(error=response.error or body)
+
+    async def _exchange_messages(self, url: str, content: bytes) -> _Response:
+        """A stream is reused only after a success, so a late reply answers no other request."""
+        stream = self._idle_streams.pop(url, None) or await self._http.ws_connect(
+            url, timeout=aiohttp.ClientWSTimeout(ws_close=_CLOSE_TIMEOUT_SECONDS)
+        )
+        try:
+            await stream.send_bytes(content)
+            response = _decoder.decode(await stream.receive_str())
+            if response.result:
+                self._idle_streams.setdefault(url, stream)
+            return response
+        finally:
+            if self._idle_streams.get(url) is not stream:
+                await stream.close()

@@ -6,7 +6,6 @@ notice that, and each member goes on answering from its own state.
 
 import asyncio
 import contextlib
-import ssl
 import time
 from collections.abc import Sequence
 
@@ -24,8 +23,8 @@ _TIMEOUT_SECONDS = 2.0
 class DivergenceDetector:
     """Compares the local member's state with that of the others, by linearizable reads."""
 
-    def __init__(self, tls: ssl.SSLContext, local: EtcdClient) -> None:
-        self._tls, self._local = tls, local
+    def __init__(self, local: EtcdClient, others: EtcdClient) -> None:
+        self._local, self._others = local, others
         self._due_time = 0.0
 
     async def is_diverged(self, others: Sequence[NodeInfo]) -> bool:
@@ -47,7 +46,7 @@ class DivergenceDetector:
         return sum(state not in (None, own) for state in states) > states.count(own)
 
     async def _read_state(self, node: NodeInfo) -> dict[bytes, EtcdEntry] | None:
-        async with contextlib.aclosing(EtcdClient(self._tls, lambda: [node])) as etcd:
-            with contextlib.suppress(UnavailableError, TimeoutError):
-                return await asyncio.wait_for(etcd.get_entries(STATE_PREFIX), _TIMEOUT_SECONDS)
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                return await self._others.get_entries(STATE_PREFIX, member=node)
         return None

@@ -1,4 +1,4 @@
-"""The keys in etcd. Every node polls those under `STATE_PREFIX`, so their values are small."""
+"""The keys in etcd. Every node reads those under `STATE_PREFIX`, so their values are small."""
 
 # Held by the node that is changing the configuration.
 LOCK_KEY = b"/rokstad/1/lock"

@@ -70,7 +70,7 @@ class EtcdSupervisor:
         self._others = EtcdClient(
             tls, lambda: [node for node in self._etcd_nodes if node.name != context.name]
         )
-        self._divergence = DivergenceDetector(tls, self._local)
+        self._divergence = DivergenceDetector(self._local, self._others)
         self._incarnation = context.configuration.incarnation
         self._bootstrap_token = ""
         self._cluster_id: int | None = None
@@ -254,7 +254,7 @@ class EtcdSupervisor:
         members = []
         if self._cluster_id:
             with contextlib.suppress(UnavailableError):
-                members = await self._local.list_members()
+                members = await self._local.list_known_members()
         self._voter_ids = tuple(sorted(each.member_id for each in members if not each.is_learner))
 
     def _list_peers(self, statuses: dict[str, _MemberStatus]) -> list[NodeInfo]:
