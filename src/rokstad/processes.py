@@ -16,6 +16,8 @@ _Result = TypeVar("_Result")
 
 _PR_SET_PDEATHSIG = 1
 _CLEANUP_SECONDS = 5.0
+# A timer of the event loop can expire this much early, since it counts milliseconds.
+_TIMER_SLACK_SECONDS = 0.002
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 # Resolved before any fork: the child of a threaded process must not take the loader's lock.
 _prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
@@ -129,6 +131,23 @@ async def run_until_first_result(*coroutines: Coroutine[object, object, None]) -
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
+
+
+def compute_period_delay(period_seconds: float) -> float:
+    """Return the time until the next multiple of `period_seconds` on the monotonic clock.
+
+    A wakeup from sleep costs more than most periodic checks, so they share those of one grid.
+    """
+    return (
+        period_seconds
+        + _TIMER_SLACK_SECONDS
+        - ((time.monotonic() + _TIMER_SLACK_SECONDS) % period_seconds)
+    )
+
+
+async def wait_for_period(period_seconds: float) -> None:
+    """Sleep for `compute_period_delay(period_seconds)`."""
+    await asyncio.sleep(compute_period_delay(period_seconds))
 
 
 async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> bool:

@@ -64,3 +64,31 @@ def test_callers_share_only_a_round_that_begins_after_their_calls():
         assert (await first_call, await later_calls, rounds.qsize()) == (True, [False] * 3, 0)
 
     asyncio.run(call_barrier())
+
+
+def test_barrier_needs_no_round_while_the_nearest_majority_has_an_equal_copy(tmp_path):
+    async def run_nodes():
+        async with start_configuration_nodes(tmp_path, asyncio.Lock()) as (first, second, stale):
+            copy, comparison = stale.replica.copy, stale.replica.comparison
+            peers = {first.replica.copy.name, second.replica.copy.name}
+            for node in (first, second, stale):
+                assert await node.replica.synchronize_copy()
+            assert not await comparison.confirm_majority()
+            assert await comparison.find_equal_peers(peers, 60) == peers
+            async with asyncio.timeout(60):
+                while not await comparison.confirm_majority():
+                    await comparison.find_equal_peers(peers, 60)
+
+            copy.merge_update = lambda _: None
+            await first.writer.update_configuration(lambda base: replace(base, retention_days=7))
+            del copy.merge_update
+            assert not await comparison.confirm_majority()
+            assert await comparison.find_equal_peers(peers, 60) == set()
+            assert await stale.replica.read_barrier.confirm_configuration(60)
+            assert copy.configuration.retention_days == 7
+
+            # A restarted node can have an equal copy, and have lost a newer one.
+            second.replica.copy.freshness = Freshness.UNCHECKED
+            assert await comparison.find_equal_peers(peers, 60) == {first.replica.copy.name}
+
+    asyncio.run(run_nodes())

@@ -28,6 +28,7 @@ from rokstad.net.configuration_calls import GET_CONFIGURATION, GET_INVENTORY, Co
 from rokstad.net.connection import Hello
 from rokstad.net.transport import PeerKind, Transport, get_peer_kind
 from rokstad.node.control.configuration_store import NodeConfigurationStore
+from rokstad.node.control.copy_comparison import CopyComparison
 from rokstad.node.control.read_barrier import ReadBarrier
 from rokstad.node.control.removal import NOTIFY_REMOVAL
 
@@ -68,9 +69,8 @@ class ConfigurationReplica:
         self._divergence_times: dict[str, float] = {}
         self._sync_task: asyncio.Task[None] | None = None
         self._lock, self._inventory_lock = asyncio.Lock(), asyncio.Lock()
-        self.read_barrier = ReadBarrier(
-            lambda: self.run_operation(synchronize_copy(copy, Freshness.CURRENT))
-        )
+        self.comparison = CopyComparison(copy, transport)
+        self.read_barrier = ReadBarrier(self._confirm_copy)
         self._published_state = copy.configuration, copy.freshness
         self._configure_transport()
         # The copies decide themselves what they accept from another incarnation.
@@ -122,7 +122,13 @@ class ConfigurationReplica:
     async def apply_update(self, update: CopyUpdate, source: str) -> None:
         """Merge `update` from node `source`, and wait briefly for the disk to have the copy."""
         await self._merge_update(update, source)
-        await asyncio.wait([self._start_sync(source)], timeout=_LOCAL_SYNC_SECONDS)
+        if self._sync_error or not self._is_synced:
+            await asyncio.wait([self._start_sync(source)], timeout=_LOCAL_SYNC_SECONDS)
+
+    async def _confirm_copy(self) -> bool:
+        return await self.comparison.confirm_majority() or await self.run_operation(
+            synchronize_copy(self.copy, Freshness.CURRENT)
+        )
 
     async def _merge_update(self, update: CopyUpdate, source: str) -> None:
         """Write nothing, so that a node with a full or stalled disk still follows changes."""

@@ -28,7 +28,7 @@ from rokstad.node.control.membership import Membership
 from rokstad.node.control.removal import is_node_stopped
 from rokstad.node.etcd.client import EtcdClient
 from rokstad.node.etcd.process import get_peer_url
-from rokstad.processes import run_concurrently
+from rokstad.processes import run_concurrently, wait_for_period
 
 _INTERVAL_SECONDS = 0.5
 _RECENT_JOIN_SECONDS = 30.0
@@ -67,7 +67,7 @@ class Coordinator:
         """A node whose disk is from a smaller cluster may not know whom to ask."""
         context = self._context
         while True:
-            await asyncio.sleep(_INTERVAL_SECONDS)
+            await wait_for_period(_INTERVAL_SECONDS)
             if self._membership.is_coordinator() or not context.has_lease():
                 await self._update_nodes(context.configuration.nodes.keys() - context.live_nodes)
 
@@ -79,8 +79,10 @@ class Coordinator:
             if time.monotonic() > deadline or not live_nodes.issuperset(context.live_nodes):
                 live_nodes = set(context.live_nodes)
                 deadline = time.monotonic() + _COMPARISON_INTERVAL_SECONDS
-                await self._update_nodes(context.configuration.nodes.keys() - {context.name})
-            await asyncio.sleep(_INTERVAL_SECONDS)
+                peers = context.configuration.nodes.keys() - {context.name}
+                comparison = self._replica.comparison.find_equal_peers(peers, _INTERVAL_SECONDS)
+                await self._update_nodes(peers - await comparison)
+            await wait_for_period(_INTERVAL_SECONDS)
 
     async def _update_nodes(self, names: Iterable[str]) -> None:
         """Use one operation for each of `names`, so that a silent node delays no other."""
@@ -89,7 +91,7 @@ class Coordinator:
 
     async def _settle_changes(self) -> None:
         while True:
-            await asyncio.sleep(_INTERVAL_SECONDS)
+            await wait_for_period(_INTERVAL_SECONDS)
             configuration = self._copy.configuration
             if self._membership.is_coordinator() and configuration.find_unsettled_changes():
                 changes = await self._replica.run_operation(find_settled_changes(configuration))
@@ -103,7 +105,7 @@ class Coordinator:
 
     async def _propagate_revocations(self) -> None:
         while True:
-            await asyncio.sleep(_INTERVAL_SECONDS)
+            await wait_for_period(_INTERVAL_SECONDS)
             configuration = self._copy.configuration
             if self._membership.is_coordinator() and configuration.incomplete_revocations:
                 holders = await self._replica.run_operation(
@@ -141,7 +143,7 @@ class Coordinator:
         """A member that left the configuration would otherwise count toward every quorum."""
         verified_urls: set[str] = set()
         while True:
-            await asyncio.sleep(_INTERVAL_SECONDS)
+            await wait_for_period(_INTERVAL_SECONDS)
             if not self._membership.is_coordinator():
                 verified_urls = set()
             elif verified_urls != self._get_peer_urls():
@@ -178,7 +180,7 @@ class Coordinator:
             )
 
         while True:
-            await asyncio.sleep(2 * _INTERVAL_SECONDS)
+            await wait_for_period(2 * _INTERVAL_SECONDS)
             # A zone's nodes return one by one, so their timeouts start when the first one does.
             awaited = find_awaited_nodes(context.configuration, context.live_nodes)
             for name in context.configuration.nodes:

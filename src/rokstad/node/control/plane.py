@@ -21,7 +21,7 @@ from rokstad.node.etcd.client import EtcdClient
 from rokstad.node.etcd.lease import Lease
 from rokstad.node.etcd.relocation import watch_etcd_majority
 from rokstad.node.etcd.supervisor import EtcdSupervisor
-from rokstad.processes import run_concurrently
+from rokstad.processes import run_concurrently, wait_for_period
 
 if TYPE_CHECKING:
     from rokstad.storage.store import Store
@@ -111,8 +111,8 @@ class ControlPlane:
 
     async def _run_membership(self) -> None:
         """A node that waits for the operator must not be elected as an owner or the coordinator."""
-        while self._copy.disk_state is not DiskState.MEMBER:  # noqa: ASYNC110
-            await asyncio.sleep(_INTERVAL_SECONDS)
+        while self._copy.disk_state is not DiskState.MEMBER:
+            await wait_for_period(_INTERVAL_SECONDS)
         await self._membership.run()
 
     async def _follow_configuration(self) -> None:
@@ -133,7 +133,7 @@ class ControlPlane:
             # This writes the files at start-up, and again after a failed write.
             if self.context.is_configuration_current:
                 await self._replica.apply_update(CopyUpdate(), name)
-            await asyncio.sleep(_INTERVAL_SECONDS)
+            await wait_for_period(_INTERVAL_SECONDS)
         await self._replica.apply_update(CopyUpdate(), name)
         if self._copy.disk_state is DiskState.SUPERSEDED:
             raise DiskSupersededError(self._settings)

@@ -16,6 +16,7 @@ import structlog
 
 from rokstad.errors import UnavailableError
 from rokstad.node.etcd.client import EtcdClient, EtcdVersion
+from rokstad.processes import compute_period_delay
 from rokstad.resolver import run_event_loop
 
 # After the death of the etcd leader, a lease lasts an election (1 to 2 s), the TTL and 1 s more.
@@ -53,7 +54,7 @@ class Lease:
         try:
             while not renewal.done():
                 self._renewal_deadline = time.monotonic() + _STALL_SECONDS
-                await asyncio.wait([renewal], timeout=RENEWAL_SECONDS)
+                await asyncio.wait([renewal], timeout=compute_period_delay(RENEWAL_SECONDS))
         finally:
             self._stop_request.set_result(None)
             await renewal
