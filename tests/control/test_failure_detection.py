@@ -11,8 +11,9 @@ from rokstad.configuration.encoding import encode_compressed
 from rokstad.context.node_context import NodeContext
 from rokstad.node.control import membership
 from rokstad.node.control.failure_detection import ForkDetector, LeaseTracker, StallDetector
-from rokstad.node.etcd.client import EtcdEntry
+from rokstad.node.etcd.client import EtcdEntry, EtcdVersion
 from rokstad.node.etcd.keys import NODE_PREFIX, OWNERS_KEY
+from rokstad.node.etcd.lease import Lease, Renewal
 from tests.support.simulated_cluster.cluster import ClusterOptions, build_configuration
 
 OWNERS = {"link-0": "A", "link-1": "B", "link-2": "C"}
@@ -37,8 +38,14 @@ class ScriptedEtcd:
             confirm_configuration=None,
             has_lease=None,
         )
-        self._membership = membership.Membership(self.context, self, SimpleNamespace(lease_id=1))
+        self.lease = Lease(None)
+        self.lease.lease_id = 1
+        self._membership = membership.Membership(self.context, self, self.lease)
         self.register_node("A", lease=1)
+
+    @property
+    def version(self):
+        return EtcdVersion(raft_term=self.raft_term)
 
     def register_node(self, name, lease):
         key = NODE_PREFIX + name.encode()
@@ -110,6 +117,28 @@ def test_owners_keep_their_links_while_all_nodes_register_again(monkeypatch):
     assert etcd.context.owners == OWNERS
     etcd.poll_twice(after_seconds=3)
     assert etcd.context.owners == OWNERS | {"link-2": "A"}
+
+
+@pytest.mark.parametrize(
+    ("lease_id", "version", "is_extended"),
+    [
+        (1, EtcdVersion(raft_term=1), True),
+        (2, EtcdVersion(raft_term=1), False),
+        (1, EtcdVersion(raft_term=2), False),
+        (1, EtcdVersion(revision=1, raft_term=1), False),
+        (1, EtcdVersion(cluster_id=1, raft_term=1), False),
+    ],
+)
+def test_renewal_replaces_a_read_only_if_it_shows_no_change(
+    monkeypatch, lease_id, version, is_extended
+):
+    etcd = ScriptedEtcd(monkeypatch)
+    etcd.poll_twice(after_seconds=0)
+    etcd.lease.renewal = Renewal(lease_id, etcd.now + 3, version)
+    etcd.now += 5
+    assert etcd._membership.has_lease() == is_extended
+    etcd.now += 2
+    assert not etcd._membership.has_lease()
 
 
 def test_damaged_owners_in_etcd_are_written_again(monkeypatch):
