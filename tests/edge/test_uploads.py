@@ -13,13 +13,15 @@ from rokstad.collector.identity import SupersededSeries
 from rokstad.ownership.edge_uploads import (
     create_binding,
     create_risk_record,
-    select_new_records,
+    plan_upload,
     validate_chunk,
 )
 from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, compute_identity, merge_chunks
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, Envelope, LinkSummary, NewestReading, SeriesStart
+from rokstad.series.branches import BranchRecorder
+from rokstad.series.view import SeriesView
 from rokstad.storage.summary import merge_records
 
 SENSOR = SensorInfo("s", "dam", "link", "strain", address=0)
@@ -39,6 +41,12 @@ def create_summary(*records):
     summary = LinkSummary()
     merge_records(summary, [create_binding(0, SERIES_ID), SeriesStart(0, 100), *records])
     return summary
+
+
+def select_new_records(chunk, sensors, summary):
+    view = SeriesView(sensors, summary)
+    plan = plan_upload(chunk, sensors, view, BranchRecorder(view))
+    return plan.records, plan.unplaced_indices
 
 
 def test_upload_fills_only_the_gaps_of_the_series():

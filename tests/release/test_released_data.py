@@ -42,7 +42,7 @@ from rokstad.notifications.mqtt.service import find_position
 from rokstad.notifications.mqtt.settings import FeedSettings
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.rates import Mode
-from rokstad.storage.aggregation import read_rollups
+from rokstad.series.reads import SeriesStore
 from rokstad.storage.alarm_log_migration import list_segment_files
 from rokstad.storage.backup import merge_store
 from rokstad.storage.store import Store
@@ -120,9 +120,7 @@ def test_readings_of_the_archive_and_the_log(store):
         seconds = slice(block.start - START, block.end - START)
         values[block.stream_id, seconds] = reconstruct_values(unpack_symbols([block.payload]))
     np.testing.assert_allclose(values, written.create_series(), rtol=0, atol=ERROR_BOUND)
-    rollups = read_rollups(
-        store,
-        LINK,
+    rollups = SeriesStore(store, LINK).read_rollups(
         [SENSORS[1]],
         np.arange(START, END + 1, 300),
         [[(START, END)]],

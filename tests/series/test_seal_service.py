@@ -15,7 +15,7 @@ from rokstad.node import replica_waits
 from rokstad.node.recoveries import RecoveryService
 from rokstad.node.sealing import SealService
 from rokstad.ownership.events import OwnedLink, OwnershipStarted
-from rokstad.protocol.records import LostRange, SeriesStart
+from rokstad.protocol.records import LinkSummary, LostRange, SeriesStart
 from rokstad.storage.summary import SEALED_GENERATION_KEY, encode_generation
 from tests.node.test_data_plane_service import LINK, run_services, wait_until
 from tests.support.delivery import create_block, list_rows
@@ -142,7 +142,7 @@ def test_stream_passes_a_new_end_while_a_replica_is_absent(tmp_path):
 def test_new_owner_ends_a_replica_wait_without_link_time():
     waits = replica_waits.ReplicaWaits(Mock(), Mock())
     waits._wait_starts[LINK] = None
-    assert waits.get_conditions(OwnedLink(LINK, Mock(), Mock(), has_read_quorum=True)) == []
+    assert waits.get_conditions(OwnedLink(LINK, Mock(), LinkSummary(), has_read_quorum=True)) == []
 
 
 @pytest.mark.parametrize("running_count", [3, 2])

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from rokstad.codec.quantizer import quantize_values, reconstruct_values
 from rokstad.errors import UnavailableError
 from rokstad.protocol.ranges import subtract_ranges
+from rokstad.series.reads import SeriesStore
 from rokstad.steps import run_all_steps
 from rokstad.storage import aggregation
 from rokstad.storage.coverage import DAY_SECONDS, HOUR_SECONDS, split_range
@@ -56,7 +57,7 @@ def fill_store(store, seed=0):
 
 def check_maxima(store, symbols, step=DAY_SECONDS, sensors=INVENTORY, covered=COVERED):
     edges = np.arange(START, END + 1, step)
-    rollups = aggregation.read_rollups(store, LINK, sensors, edges, list(covered.values()))
+    rollups = SeriesStore(store, LINK).read_rollups(sensors, edges, list(covered.values()))
     for sensor, ranges in zip(sensors, covered.values(), strict=True):
         values = reconstruct_values(symbols[sensor.address])
         for start, end in subtract_ranges([(START, END)], ranges):

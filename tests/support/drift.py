@@ -12,6 +12,7 @@ from rokstad.drift.monitor import DriftMonitor
 from rokstad.drift.state import STATE_KEY, decode_retained_references, decode_state, encode_state
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block, StateRecord
+from rokstad.series.reads import SeriesStore
 from rokstad.storage.store import Store
 
 START = 1_798_761_600
@@ -120,5 +121,5 @@ def fail_over(run, ticks):
     records = {STATE_KEY: StateRecord(STATE_KEY, (1, 1), value)}
     retained = decode_retained_references(records)
     run.monitor = DriftMonitor(run.sensors, decode_state(records), retained)
-    run.monitor.load_history(store, store.get_summary("link").covered)
+    run.monitor.load_history(SeriesStore(store, "link"), store.get_summary("link").covered)
     store.close()

@@ -10,7 +10,7 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block
-from rokstad.storage import aggregation
+from rokstad.series.reads import SeriesStore
 from rokstad.storage.archiver import Archiver
 from rokstad.storage.coverage import DAY_SECONDS, clip_ranges
 from rokstad.storage.files import create_staging_directory
@@ -78,7 +78,7 @@ def read_rollups(store, addresses, start, end, step):
     """Return the rollups of `LINK` with no value taken as invalid."""
     sensors = [replace(SENSORS[each], address=each, valid_min=-np.inf) for each in addresses]
     edges = np.append(np.arange(start, end, step), end)
-    return aggregation.read_rollups(store, LINK, sensors, edges, [[(start, end)]] * len(sensors))
+    return SeriesStore(store, LINK).read_rollups(sensors, edges, [[(start, end)]] * len(sensors))
 
 
 def install_segment(store, link, sensors, period, covered, get_symbols):

@@ -262,7 +262,7 @@ class LinkCollector:
                 case Block() | LostRange():
                     self._series[record.stream_id].confirm_range(record.start, record.end)
                 case SeriesStart():
-                    self._series[record.address].confirm_start(record.start)
+                    self._series[record.stream_id].confirm_start(record.start)
                 case RateRecord():
                     self.rate_controller.table.confirm_record(record)
                     self._rate_revision = max(self._rate_revision, record.revision)

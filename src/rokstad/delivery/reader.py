@@ -19,9 +19,9 @@ from rokstad.delivery.grids import Grid, find_indices, list_edges
 from rokstad.errors import UnavailableError
 from rokstad.protocol.ranges import subtract_ranges
 from rokstad.protocol.records import Block
+from rokstad.series.reads import read_series_statistics
 from rokstad.series.stored import SpanPlan
 from rokstad.steps import Steps
-from rokstad.storage.aggregation import read_statistics
 from rokstad.storage.coverage import Coverage
 from rokstad.storage.range_arrays import count_seconds
 from rokstad.storage.statistics import INVALID_COUNT, STATISTIC_COUNT, VALID_COUNT
@@ -59,7 +59,7 @@ def read_page(store: Store, read: PlannedRead) -> Steps[bytes]:
 
 def read_symbols(store: Store, link: str, plans: Sequence[SpanPlan]) -> IntArray:
     """Return the concatenated symbols of `plans`, with UNDECODED and LOST in their gaps."""
-    symbols = store.read_ranges(link, [(plan.address, plan.start, plan.end) for plan in plans])
+    symbols = store.read_ranges(link, [source for plan in plans for source in plan.sources])
     offsets = accumulate((plan.end - plan.start for plan in plans), initial=0)
     shifts = [(plan, offset - plan.start) for plan, offset in zip(plans, offsets, strict=False)]
     for plan, shift in shifts:
@@ -109,17 +109,24 @@ def _read_intervals(
 ) -> Steps[IntArray]:
     """Return the columns of a reply, with shape [columns, plans, intervals]."""
     sensors, included = [plan.sensor for plan in plans], [plan.list_covered() for plan in plans]
-    flagged = {}
+    sources, flagged = [plan.sources for plan in plans], {}
     for row, plan in enumerate(plans):
         if flags := read.flagged.get(plan.address):
             covered, included[row] = included[row], subtract_ranges(included[row], flags)
             flagged[row] = subtract_ranges(covered, included[row])
-    statistics = yield from read_statistics(store, read.link, sensors, edges, included)
+    statistics = yield from read_series_statistics(
+        store, read.link, sensors, sources, edges, included
+    )
     columns = np.zeros((intervals.REPLY_COLUMN_COUNT, *statistics.shape[1:]), np.int64)
     columns[:STATISTIC_COUNT] = statistics
     if rows := list(flagged):
-        others = yield from read_statistics(
-            store, read.link, [sensors[row] for row in rows], edges, list(flagged.values())
+        others = yield from read_series_statistics(
+            store,
+            read.link,
+            [sensors[row] for row in rows],
+            [sources[row] for row in rows],
+            edges,
+            list(flagged.values()),
         )
         columns[INVALID_COUNT, rows] += others[VALID_COUNT] + others[INVALID_COUNT]
     for row, plan in enumerate(plans):

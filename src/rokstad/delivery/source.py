@@ -26,13 +26,13 @@ from rokstad.series.recoveries import Recovery
 from rokstad.series.register import (
     get_installed_range,
     get_revision,
-    get_source,
     has_end,
     has_start,
     has_unsealed_gaps,
     needs_seal,
 )
 from rokstad.series.stored import SpanPlan, StoredSeries
+from rokstad.series.view import SeriesView
 from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon, get_sealed_generation
 
 # Streams that keep up are served from each sensor's newest blocks, with no disk read.
@@ -49,7 +49,10 @@ class LinkSource:
     `sensors` is the inventory with which the link is being collected.
     """
 
-    def __init__(self, summary: LinkSummary, sensors: Sequence[SensorInfo]) -> None:
+    def __init__(
+        self, summary: LinkSummary, sensors: Sequence[SensorInfo], view: SeriesView | None = None
+    ) -> None:
+        self.view = view or SeriesView((), summary)
         self.set_edited_sensors(sensors)
         self.revision = get_revision(sensors)
         # The newest generation of the configuration that is known to have `sensors`.
@@ -57,11 +60,11 @@ class LinkSource:
         self._summary = summary
         self._recent_blocks: dict[int, list[Block]] = defaultdict(list)
         self._installation_ends = {
-            sensor.address: get_source(sensor).end for sensor in filter(has_end, sensors)
+            sensor.address: get_installed_range(sensor)[1] for sensor in filter(has_end, sensors)
         }
         # A device's readings before these seconds are stored, but are not part of the series.
         self._installation_starts = {
-            sensor.address: get_source(sensor).start for sensor in filter(has_start, sensors)
+            sensor.address: get_installed_range(sensor)[0] for sensor in filter(has_start, sensors)
         }
         # The end of the last covered or lost range. No position is below the initial value.
         self._series_ends = np.full(MAX_LINK_ADDRESSES, LATEST, np.int64)
@@ -114,7 +117,9 @@ class LinkSource:
         """Return the series of `address`, which a sender with a newer inventory may name."""
         if not 0 <= address < len(self.sensors):
             raise UnavailableError(f"its owner's inventory has no address {address} yet")
-        return StoredSeries(self.sensors[address], self._summary, is_device_query=is_device_query)
+        return StoredSeries(
+            self.sensors[address], self._summary, self.view, is_device_query=is_device_query
+        )
 
     def has_all_seals(self, configuration: Configuration) -> bool:
         """Return whether `sensors` has every boundary that an owner of the link has sealed.
@@ -158,7 +163,7 @@ class LinkSource:
     def get_recent_blocks(self, address: int) -> Sequence[Block]:
         """Return the cached blocks of `address` that are wholly in its series."""
         blocks = self._recent_blocks.get(address, [])
-        if address in self._withheld_addresses or self.sensors[address].is_abandoned:
+        if self._is_withheld(address) or self.sensors[address].is_abandoned:
             return ()
         if (end := self._installation_ends.get(address)) is not None:
             return [block for block in blocks if block.end <= end]
@@ -261,7 +266,7 @@ class LinkSource:
         """Return the readable prefix of `span`, or record in `delta` why it has none."""
         address, start, end = span
         series = self.get_series(address)
-        if address in self._withheld_addresses or (
+        if self._is_withheld(address) or (
             not has_read_quorum and self.has_unverified_prefix(address, start)
         ):
             delta.waiting[address] = None if start == MIN_SECOND else start
@@ -285,6 +290,9 @@ class LinkSource:
         if start != MIN_SECOND and not series.sensor.is_abandoned:
             self._undecoded_seconds[address] = start
         return None
+
+    def _is_withheld(self, address: int) -> bool:
+        return address in self._withheld_addresses or address in self.view.provisional
 
     def _find_cached_blocks(self, address: int, start: int, end: int) -> list[Block]:
         blocks: list[Block] = []

@@ -14,10 +14,9 @@ from rokstad.drift.means import MeanTable
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 from rokstad.protocol.records import Block, Record
 from rokstad.protocol.validity import Validity, get_validity
+from rokstad.series.reads import SeriesStore
 from rokstad.series.register import get_installed_range
-from rokstad.storage.aggregation import read_rollups
 from rokstad.storage.coverage import Coverage, SensorRange, clip_ranges
-from rokstad.storage.store import Store
 
 # Backfill does not advance the link's newest second, so the queue is also flushed at this size.
 _MAX_QUEUED_BLOCKS = 2000
@@ -50,7 +49,7 @@ class BlockIntake:
         self._queued_count = 0
         self._newest_end: int | None = None
 
-    def load_means(self, store: Store, covered: Coverage) -> None:
+    def load_means(self, store: SeriesStore, covered: Coverage) -> None:
         """Fill the empty tables with the newest of the `covered` ranges of `store`."""
         for group, senders in self._senders.items():
             ends = self._ends[group]
@@ -151,7 +150,7 @@ def _find_progress(ranges: Sequence[Range]) -> int:
     return max((end for start, end in ranges if end - start >= SHORT_ROW_SECONDS), default=0)
 
 
-def _load_tables(group: SensorGroup, store: Store, covered: Coverage, end: int) -> None:
+def _load_tables(group: SensorGroup, store: SeriesStore, covered: Coverage, end: int) -> None:
     """Load the rows up to `end`. As in a running monitor, those before an outage outlast it."""
     short, long = group.tables
     for table in group.tables:
@@ -165,7 +164,7 @@ def _load_tables(group: SensorGroup, store: Store, covered: Coverage, end: int) 
 
 
 def _load_table(
-    table: MeanTable, group: SensorGroup, store: Store, covered: Coverage, end: int
+    table: MeanTable, group: SensorGroup, store: SeriesStore, covered: Coverage, end: int
 ) -> None:
     rows = (end - 1) // table.row_seconds + np.arange(1 - table.capacity, 2)
     edges, sensors = rows * table.row_seconds, group.installations.sensors
@@ -173,7 +172,7 @@ def _load_table(
     included = [
         clip_ranges(covered.get(each.address, ()), *get_installed_range(each)) for each in sensors
     ]
-    rollups = read_rollups(store, sensors[0].link, sensors, edges, included)
+    rollups = store.read_rollups(sensors, edges, included)
     columns = [group.columns[sensor.address] for sensor in sensors]
     means, counts = np.zeros(table.shape), np.zeros(table.shape, np.int64)
     np.add.at(counts.T, columns, rollups.count)

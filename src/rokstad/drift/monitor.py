@@ -16,9 +16,9 @@ from rokstad.drift.retained import RetainedReferences, omit_departed
 from rokstad.drift.state import Acceptance, Departure, RetainedReference
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Record
+from rokstad.series.reads import SeriesStore
 from rokstad.series.register import get_installed_range
 from rokstad.storage.coverage import Coverage, SensorRange
-from rokstad.storage.store import Store
 
 # Departures are compared with their references after this many short rows.
 _REVIEW_ROWS = 6
@@ -86,7 +86,7 @@ class DriftMonitor:
         if retired:
             self._set_departures([each for each in self.departures if each.address not in retired])
 
-    def load_history(self, store: Store, covered: Coverage) -> None:
+    def load_history(self, store: SeriesStore, covered: Coverage) -> None:
         """Learn from the `covered` ranges of `store`. Call it before receiving any record."""
         self._intake.load_means(store, covered)
         for group in self._groups:

@@ -11,6 +11,7 @@ from rokstad.protocol.link import LinkConfig, Packet
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.records import Record
 from rokstad.replication.messages import TickBatch, TickReply
+from rokstad.series.branches import record_local_streams
 
 # An owner's generations count the replaced devices of its epoch, and rarely reach these.
 _GENERATIONS = range(31, 127)
@@ -34,6 +35,7 @@ class Collection:
     ) -> None:
         self.session, self.epoch, self.neighbourhood = batch.session, saved.epoch, neighbourhood
         self.config = LinkConfig(link, saved.sensors, master_key, batch.budget, saved.max_age)
+        self._saved = saved
         self._inherited, revision = batch.open_grants, saved.summary.rate_revision
         self._rate_revision = batch.open_grants.rate_revision if batch.open_grants else revision
         # Only the gateway's record of the last beacon can show that no rate has changed since.
@@ -57,9 +59,11 @@ class Collection:
         for tick in batch.ticks:
             can_transmit = batch.is_current and tick is batch.ticks[-1]
             step = collector.advance(tick.second, tick.arrivals, can_transmit=can_transmit)
-            # This only lets it acknowledge alerts. The sensors keep the readings.
-            collector.confirm_records(step.records)
             records += step.records
+            branches = record_local_streams(self._saved.summary, step.records, records)
+            records += branches
+            # This only lets it acknowledge alerts. The sensors keep the readings.
+            collector.confirm_records([*step.records, *branches])
             beacons += step.beacons
         second, grants = collector.second, self._get_open_grants() if beacons else None
         return records, TickReply(batch.session, batch.epoch, second, second, beacons, grants)

@@ -1,7 +1,9 @@
 """What an edge collector knows of one link, and how that and its new records reach the spool."""
 
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Container, Iterable, Sequence
+from operator import attrgetter
 
 import msgspec
 
@@ -23,6 +25,7 @@ from rokstad.protocol.ranges import add_ranges
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.protocol.records import (
     Block,
+    Branch,
     Envelope,
     LinkSummary,
     LostRange,
@@ -31,7 +34,9 @@ from rokstad.protocol.records import (
     Record,
     SeriesStart,
     StateRecord,
+    Stream,
 )
+from rokstad.protocol.streams import MIN_BRANCH_ID, get_address
 from rokstad.storage.coverage import MIN_SECOND
 from rokstad.storage.summary import merge_records
 
@@ -91,28 +96,40 @@ class LinkState:
         """Adopt the owner's state, and keep what the edge has collected of the same devices."""
         own, summary = self.saved.summary, snapshot.summary
         identities = list(map(compute_identity, snapshot.sensors))
-        for address, pair in enumerate(zip(self._identities, identities, strict=False)):
-            if pair[0] != pair[1]:
-                self.history.clear()
-                continue
-            if ranges := own.covered.get(address):
-                add_ranges(summary.covered.setdefault(address, []), ranges)
-            if address in own.series_starts:
-                summary.series_starts.setdefault(address, own.series_starts[address])
-            if address in own.rates:
-                summary.rates.setdefault(address, own.rates[address])
-        self.saved = SavedLink(
-            snapshot.sensors, snapshot.max_age, snapshot.key_id, self.saved.epoch, summary
+        kept = {
+            old.address
+            for old, new in zip(self.saved.sensors, snapshot.sensors, strict=False)
+            if (compute_identity(old), old.sources) == (identities[new.address], new.sources)
+        }
+        if len(kept) < min(len(self._identities), len(identities)):
+            self.history.clear()
+        for key, ranges in own.covered.items():
+            if get_address(key) in kept:
+                add_ranges(summary.covered.setdefault(key, []), ranges)
+        for key, start in own.series_starts.items():
+            if get_address(key) in kept:
+                summary.series_starts.setdefault(key, start)
+        summary.rates = {key: own.rates[key] for key in kept & own.rates.keys()} | summary.rates
+        committed = summary.branches.values()
+        summary.branches = {key: each for key, each in own.branches.items() if each.address in kept}
+        _merge_committed_branches(summary, committed)
+        saved = self.saved
+        saved.sensors, saved.max_age, saved.key_id = (
+            snapshot.sensors,
+            snapshot.max_age,
+            snapshot.key_id,
         )
+        saved.summary = summary
         self._identities, self._is_save_due = identities, True
 
     def add_committed_records(self, records: Sequence[Record]) -> None:
         """Merge what the owner has committed."""
         # The edge's own states have revisions of the same epoch, which say nothing of their order.
         states = {each.key: each for each in records if type(each) is StateRecord}
-        self._merge_records(records)
+        self._merge_records([each for each in records if type(each) is not Branch])
         self.saved.summary.states.update(states)
-        self._is_save_due |= any(type(each) is RateRecord for each in records)
+        _merge_committed_branches(self.saved.summary, (r for r in records if type(r) is Branch))
+        self._is_save_due |= any(isinstance(each, RateRecord | Branch) for each in records)
 
     def add_collected_records(self, records: Sequence[Record], critical: Iterable[Block]) -> None:
         """Queue the edge's own `records` for the spool, and the `critical` samples ahead of them.
@@ -128,6 +145,9 @@ class LinkState:
             elif type(record) is StateRecord and record.key == risk.STATE_KEY:
                 summary.states[record.key], self._is_save_due = record, True
                 self._risk_balance = risk.decode_balance(record.value)
+            elif type(record) is Branch:
+                summary.branches[record.stream_id], self._is_save_due = record, True
+                self._queue_device(Priority.CRITICAL, record.address, [], record.streams)
             elif type(record) is SeriesStart:
                 self._queue_record(Priority.CRITICAL, record)
                 self._is_save_due = True
@@ -154,10 +174,24 @@ class LinkState:
             self._save_time = now
 
     def _queue_record(self, priority: Priority, record: SpooledRecord) -> None:
-        address = record.stream_id
+        branch = self.saved.summary.branches.get(record.stream_id)
+        streams = branch.streams if branch else ()
+        index = bisect_right(streams, record.start, key=attrgetter("start"))
+        address = get_address(record.stream_id)
+        self._queue_device(priority, address, [record], streams[max(index - 1, 0) :])
+
+    def _queue_device(
+        self,
+        priority: Priority,
+        address: int,
+        records: list[SpooledRecord],
+        streams: tuple[Stream, ...],
+    ) -> None:
+        rate = self.saved.summary.rates.get(address)
+        series_id = rate.series_id if rate and not streams else 0
         # A device that is not bound yet has only reported its start, which it will repeat.
-        if (rate := self.saved.summary.rates.get(address)) and rate.series_id:
-            device = DeviceRecords(address, self._identities[address], rate.series_id, [record])
+        if streams or series_id:
+            device = DeviceRecords(address, self._identities[address], series_id, records, streams)
             self._unspooled.setdefault(priority, []).append(device)
 
     def _merge_records(self, records: Sequence[Record]) -> None:
@@ -166,7 +200,9 @@ class LinkState:
         for address in list(summary.lost):
             add_ranges(summary.covered.setdefault(address, []), summary.lost.pop(address))
         self._has_unsaved_coverage |= bool(records)
-        blocks = [each for each in records if type(each) is Block]
+        blocks = [
+            each for each in records if type(each) is Block and each.stream_id < MIN_BRANCH_ID
+        ]
         self._newest_end = max([self._newest_end, *(block.end for block in blocks)])
         oldest_end = self._newest_end - get_history_seconds(self.saved.max_age)
         history.extend(block for block in blocks if block.end > oldest_end)
@@ -203,3 +239,11 @@ class LinkState:
                     and device.identity == self._identities[device.address]
                 ]
                 self._merge_records(Chunk(devices).list_blocks())
+
+
+def _merge_committed_branches(summary: LinkSummary, committed: Iterable[Branch]) -> None:
+    """Take the owner's branches, except where the edge has heard a later stream."""
+    for branch in committed:
+        own = summary.branches.get(branch.stream_id)
+        if own is None or own.streams[-1].start <= branch.streams[-1].start:
+            summary.branches[branch.stream_id] = branch

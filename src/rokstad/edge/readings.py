@@ -10,6 +10,7 @@ from rokstad.codec.quantizer import MISSING
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import NO_LIMITS, Limits
 from rokstad.protocol.records import Block, LinkSummary, NewestReading, Record
+from rokstad.protocol.streams import MIN_BRANCH_ID
 
 Condition = Literal["low_low", "high_high"]
 
@@ -44,7 +45,7 @@ class LocalReadings:
 
     def update_latest(self, records: Sequence[Record], *, is_saved: bool) -> None:
         for record in records:
-            if isinstance(record, Block | NewestReading):
+            if isinstance(record, Block | NewestReading) and record.stream_id < MIN_BRANCH_ID:
                 symbols, previous = (
                     unpack_symbols([record.payload]),
                     self.latest.get(record.stream_id),

@@ -31,7 +31,8 @@ from rokstad.ownership.link_tasks import (
 from rokstad.processes import wait_for_event
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block, NewestReading, Record, SymbolRecord
-from rokstad.series.register import get_source, has_bounds
+from rokstad.series.reads import SeriesStore
+from rokstad.series.register import get_installed_range, has_bounds
 from rokstad.series.stored import find_series_coverage
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange
 
@@ -84,14 +85,18 @@ class ReadingFeed:
 
     @cached_property
     def _installation_starts(self) -> dict[int, int]:
-        sources = map(get_source, filter(has_bounds, self._owned.sensors))
-        return {source.stream_id: source.start for source in sources}
+        sensors = filter(has_bounds, self._owned.sensors)
+        return {sensor.address: get_installed_range(sensor)[0] for sensor in sensors}
+
+    @property
+    def store(self) -> SeriesStore:
+        return SeriesStore(self._context.store, self._owned.link, self._owned.view)
 
     def get_series_end(self, address: int) -> int:
         """Return the second from which `address` supplies no reading, or MAX_SECOND."""
         # Like the rules, this inventory can be newer than that of the epoch.
         sensors = self._context.configuration.links[self._owned.link]
-        return get_source(sensors[address]).end if address < len(sensors) else MAX_SECOND
+        return get_installed_range(sensors[address])[1] if address < len(sensors) else MAX_SECOND
 
     def list_newest_readings(self) -> list[NewestReading]:
         """Return the stored readings that have arrived ahead of their blocks."""
@@ -152,11 +157,8 @@ class ReadingFeed:
         ]
         if not ranges:
             return []
-        read_blocks, count = (
-            self._context.store.read_blocks,
-            max_readings or _count_readings(ranges),
-        )
-        return await asyncio.to_thread(read_blocks, self._owned.link, ranges, count)
+        count = max_readings or _count_readings(ranges)
+        return await asyncio.to_thread(self.store.read_blocks, ranges, count)
 
 
 class Checkpoint:

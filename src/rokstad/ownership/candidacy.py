@@ -197,8 +197,7 @@ class Candidacy:
         self._claim_time = self._clock.now
         self._query_timer.restart_interval()
         tokens = {node: report.token for node, report in self._reports.items()}
-        self.owner = Owner(self._context, driver, self._highest_epoch, tokens)
-        self.owner.publisher.set_sensors(self._config.sensors)
+        self.owner = Owner(self._context, driver, self._highest_epoch, tokens, self._config.sensors)
 
     def _find_fault(self) -> ResignationReason | None:
         owner = self.get_started_owner()

@@ -17,13 +17,14 @@ from rokstad.ownership.runtime import ShardContext
 from rokstad.ownership.side_information import SideInformation
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.ranges import add_range
-from rokstad.protocol.records import LinkSummary, LostRange, Record, StateRecord
+from rokstad.protocol.records import LinkSummary, LostRange, Record, StateRecord, Stream
 from rokstad.replication import messages
 from rokstad.replication.coverage import (
     find_missing_coverage,
     list_sensor_ranges,
 )
-from rokstad.storage.batches import PackedRecord, count_records
+from rokstad.series.view import SeriesView
+from rokstad.storage.batches import PackedRecord, count_records, unpack_records
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, subtract_coverage
 from rokstad.storage.range_list import collapse_history
 from rokstad.storage.summary import (
@@ -68,6 +69,10 @@ class CollectorDriver:
         self._overwritten: Coverage = {}
         # The retention horizon that the collector has been told.
         self._horizon = MIN_SECOND
+        # The view by which the collector's ids are converted. It can be that of an earlier epoch.
+        self._view = SeriesView((), LinkSummary())
+        # The streams that the collector has reported, and that no epoch has given a branch yet.
+        self._proposed_streams: list[Record] = []
         self.session: GatewaySession | None = None
         self.has_quorum = True
         self._is_outdated = False
@@ -76,7 +81,11 @@ class CollectorDriver:
     def needs_new_epoch(self) -> bool:
         """Whether the collector must be replaced. Its successor needs higher revisions."""
         parts = self._predictor, self._collector
-        return self._is_outdated or any(part and part.remote.is_closed for part in parts)
+        return (
+            self._is_outdated
+            or self._view.is_outdated
+            or any(part and part.remote.is_closed for part in parts)
+        )
 
     @property
     def is_busy(self) -> bool:
@@ -128,6 +137,8 @@ class CollectorDriver:
             return
         if self._collector and self._tick_result:
             self._finish_tick(self._collector, session, self._tick_result)
+        if self._collector and self._proposed_streams and self._publisher.is_started:
+            self._record_branches(self._collector)
         if self._has_pending_tick or not (session.ticks and self.has_quorum):
             return
         collector = self._collector or self._start_collector(session)
@@ -145,14 +156,19 @@ class CollectorDriver:
 
     def confirm_merge(self, added: LinkSummary) -> None:
         """Pass on what the replicas' reports have shown to be durable."""
-        collector = self._collector
+        collector, previous, self._view = self._collector, self._view, self._publisher.view
         if collector is None:
             self.process_ticks()
             return
+        self._is_outdated |= previous.swapped_ids != self._view.swapped_ids
+        if self._is_outdated or self._view.is_outdated:
+            return
+        if previous is not self._view:
+            added = self._durable
         covered, lost = collapse_history(added.covered, added.lost)
-        collector.confirm_coverage(covered)
-        bounds = LinkSummary(lost=lost, series_starts=added.series_starts)
-        collector.confirm_records(list_metadata_records(bounds))
+        bounds = LinkSummary(lost=lost, series_starts=added.series_starts, branches=added.branches)
+        collector.confirm_records(self._view.swap_records(list_metadata_records(bounds)))
+        collector.confirm_coverage(self._view.swap_coverage(covered))
         self._declare_losses(collector)
         self._repairing = find_missing_coverage(self._durable, self._repairing)
         # Its successor knows each address's device, and collects what this one has deferred.
@@ -179,13 +195,14 @@ class CollectorDriver:
         self._is_rate_table_complete = self._reconciler.has_complete_metadata
         # A collector requests neither covered nor lost seconds.
         covered, lost = collapse_history(self._durable.covered, self._durable.lost)
+        summary = replace(self._durable, covered=covered, lost=lost, chunks={}, time_errors={})
         self._save_inherited_generation(session)
         request = worker_messages.CreateCollector(
             replace(self._config, budget=session.budget),
             predictor.remote.id,
             epoch=self._publisher.owned.epoch,
-            summary=replace(self._durable, covered=covered, lost=lost, chunks={}),
-            repairing=self._repairing,
+            summary=self._view.swap_summary(summary),
+            repairing=self._view.swap_coverage(self._repairing),
             is_rate_table_complete=self._is_rate_table_complete,
             second=session.start_second,
             open_grants=session.inherited_grants,
@@ -238,9 +255,9 @@ class CollectorDriver:
         self._has_pending_tick, self._tick_result = False, None
         second = collector.submitted_second
         self._publisher.set_second(second)
-        for lost in result.overwritten:
+        for lost in self._view.swap_records(result.overwritten):
             add_range(self._overwritten.setdefault(lost.stream_id, []), lost.start, lost.end)
-        records = result.records
+        records = self._convert_records(result.records)
         session.mark_processed(second, has_records=bool(records))
         if second == session.current_second:
             self._context.gateways.count_on_air_second(session.session, result.empty_slot_count)
@@ -250,12 +267,29 @@ class CollectorDriver:
                 partial(self._confirm_tick, collector, session, second, count_records(records)),
                 may_wait=not (result.is_urgent or session.reports_commits),
             )
-            self._side_information.publish_blocks(self._context.link, records)
+            self._side_information.publish_blocks(self._context.link, result.records)
         grants = replace(result.open_grants, sealed_generation=get_sealed_generation(self._durable))
         session.send_reply(result.beacons, grants)
         if self._overwritten:
             self._declare_losses(collector)
         self._publisher.set_blocked(is_blocked=bool(result.deferred_addresses or self._overwritten))
+
+    def _convert_records(self, records: list[PackedRecord]) -> Sequence[PackedRecord]:
+        """Return what to store of a tick's `records`, and queue the streams among them."""
+        self._proposed_streams += [each for each in records if type(each) is Stream]
+        if self._view.changes_collected_records:
+            return self._view.convert_collected_records(unpack_records(records))
+        return records
+
+    def _record_branches(self, collector: RemoteCollector) -> None:
+        branches = self._publisher.owned.branches.record_streams(self._proposed_streams)
+        self._proposed_streams = []
+        self._submit_write(branches, partial(self._confirm_records, collector, branches))
+
+    def _confirm_records(self, collector: RemoteCollector, records: Sequence[Record]) -> None:
+        # Otherwise the next merge confirms them, once the epoch has a view.
+        if self._view is self._publisher.view:
+            collector.confirm_records(self._view.swap_records(records))
 
     def _submit_write(
         self,
@@ -290,4 +324,4 @@ class CollectorDriver:
         self._overwritten = subtract_coverage(undelivered, lost)
         records: list[Record] = [LostRange(*each) for each in list_sensor_ranges(lost)]
         if records:
-            self._submit_write(records, partial(collector.confirm_records, records))
+            self._submit_write(records, partial(self._confirm_records, collector, records))

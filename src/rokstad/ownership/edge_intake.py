@@ -15,7 +15,12 @@ from msgspec.structs import replace
 
 from rokstad.configuration.model import NodeInfo
 from rokstad.ownership import edge_messages as messages
-from rokstad.ownership.edge_uploads import create_risk_record, select_new_records, validate_chunk
+from rokstad.ownership.edge_uploads import (
+    UploadPlan,
+    create_risk_record,
+    plan_upload,
+    validate_chunk,
+)
 from rokstad.ownership.events import OwnedLink
 from rokstad.ownership.remote_collector import RemoteCollector
 from rokstad.ownership.spool_chunks import Chunk
@@ -25,6 +30,7 @@ from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.ranges import add_range, add_ranges
 from rokstad.protocol.records import (
     Block,
+    Branch,
     LinkSummary,
     LostRange,
     RateRecord,
@@ -33,6 +39,7 @@ from rokstad.protocol.records import (
     StateRecord,
 )
 from rokstad.sensor.flash import DEFAULT_CAPACITY
+from rokstad.series.view import SeriesView
 from rokstad.storage.coverage import MAX_SECOND, Coverage, clip_ranges
 from rokstad.storage.summary import HORIZON_KEY, get_newest_second
 
@@ -131,7 +138,7 @@ class EdgeIntake:
             each
             for each in records
             if (is_drained and type(each) is Block)
-            or isinstance(each, RateRecord | SeriesStart | LostRange)
+            or isinstance(each, RateRecord | Branch | SeriesStart | LostRange)
             or (isinstance(each, StateRecord) and each.key.startswith(_STATE_PREFIXES))
         ]
         if selected and self._node.authorize_edge(subscription.peer, link) is None:
@@ -160,7 +167,7 @@ class EdgeIntake:
                 tuple(replace(each, description="", attributes=()) for each in owned.sensors),
                 config.max_age,
                 compute_key_id(config.master_key),
-                _reduce_summary(owned.summary),
+                _reduce_summary(owned.view.swap_summary(owned.view.stored)),
                 node.get_nodes(),
             )
         self._send_update(subscription, [], snapshot)
@@ -198,7 +205,13 @@ class EdgeIntake:
         except ValueError:
             self.counters["invalid_uploads"] += 1
             return send_result(False)
-        records, unplaced[:] = select_new_records(chunk, owned.sensors, owned.summary)
+        return self._write_chunk(owned, chunk, unplaced, send_result)
+
+    def _write_chunk(
+        self, owned: OwnedLink, chunk: Chunk, unplaced: list[int], on_result: Callable[[bool], None]
+    ) -> None:
+        plan, link = plan_upload(chunk, owned.sensors, owned.view, owned.branches), owned.link
+        unplaced[:], records = plan.unplaced_indices, [*plan.branches, *plan.records]
         subscription = self.get_subscription(link)
         if subscription and (start := subscription.report.status.backlog_start) is not None:
             records += filter(None, [create_replay_start(owned.summary, start)])
@@ -207,27 +220,27 @@ class EdgeIntake:
             records += filter(None, [create_risk_record(chunk.risk_balance, *arguments)])
 
         def finish_write(is_saved: bool) -> None:
-            if is_saved and owned.collector and owned is self._node.owned_links.get(link):
-                _confirm_upload(owned.collector, chunk, records, owned.summary)
-            send_result(is_saved)
+            is_owned = is_saved and owned is self._node.owned_links.get(link)
+            if is_owned and owned.collector:
+                _confirm_upload(owned.collector, plan, owned.view)
+            if is_owned and plan.branches:
+                self._write_chunk(owned, chunk, unplaced, on_result)
+            else:
+                on_result(is_saved and not plan.branches)
 
         return (
             self._node.write_records(link, records, finish_write) if records else finish_write(True)
         )
 
 
-def _confirm_upload(
-    collector: RemoteCollector, chunk: Chunk, records: list[Record], summary: LinkSummary
-) -> None:
-    """Let a running collector acknowledge an upload, of which `summary` or `records` has all."""
+def _confirm_upload(collector: RemoteCollector, plan: UploadPlan, view: SeriesView) -> None:
+    """Let a running collector acknowledge an upload that has been written."""
+    starts = [each for each in plan.records if type(each) is SeriesStart]
+    collector.confirm_records(view.swap_records([*plan.branches, *starts]))
     covered: Coverage = defaultdict(list)
-    for block in chunk.list_blocks():
-        stored = clip_ranges(summary.covered.get(block.stream_id, ()), block.start, block.end)
-        add_ranges(covered[block.stream_id], stored)
-    for block in (each for each in records if type(each) is Block):
-        add_range(covered[block.stream_id], block.start, block.end)
-    collector.confirm_coverage(dict(covered))
-    collector.confirm_records([each for each in records if type(each) is SeriesStart])
+    for key, start, end in plan.ranges:
+        add_ranges(covered[key], clip_ranges(view.stored.covered.get(key, ()), start, end))
+    collector.confirm_coverage(view.swap_coverage(covered))
 
 
 def _reduce_summary(summary: LinkSummary) -> LinkSummary:
@@ -247,6 +260,7 @@ def _reduce_summary(summary: LinkSummary) -> LinkSummary:
         covered=covered,
         series_starts=summary.series_starts.copy(),
         rates=summary.rates.copy(),
+        branches=summary.branches.copy(),
         states={
             key: each for key, each in summary.states.items() if key.startswith(_STATE_PREFIXES)
         },

@@ -7,19 +7,23 @@ So an upload only fills the missing seconds of a device that the present registe
 import random
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
+from typing import NamedTuple
 
-from rokstad.codec.packing import pack_symbols, unpack_symbols
+from msgspec.structs import replace
+
+from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.collector import risk
 from rokstad.collector.coverage import has_markers
 from rokstad.collector.identity import SupersededSeries
-from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, compute_identity
+from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, SpooledRecord, compute_identity
 from rokstad.protocol.envelopes import get_sort_key
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, find_gaps
 from rokstad.protocol.rates import INITIAL_RATE, Epoch
 from rokstad.protocol.records import (
     Block,
+    Branch,
     Envelope,
     LinkSummary,
     NewestReading,
@@ -28,12 +32,28 @@ from rokstad.protocol.records import (
     SeriesStart,
     StateRecord,
 )
+from rokstad.protocol.streams import UNKNOWN_TIME_ERROR, compute_stream_id, get_address
+from rokstad.series.branches import BranchRecorder
+from rokstad.series.time_errors import find_time_errors, list_time_errors
+from rokstad.series.view import SeriesView, slice_block
 from rokstad.storage.batches import pack_records
-from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, clip_ranges
+from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, SensorRange, clip_ranges
 from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon
 
 # The revision of a device that an edge has bound. Any record of an owner replaces it.
 _BINDING_REVISION = (0, 1)
+
+
+class UploadPlan(NamedTuple):
+    """What an upload adds to a link. If it has `branches`, write those and plan again."""
+
+    branches: list[Branch]
+    records: list[Record]
+    # The indices of the devices whose installation the register lacks, as after a restore, or has
+    # not sealed. The edge keeps those.
+    unplaced_indices: list[int]
+    # The ranges of the other devices' blocks, by the branch that stores them.
+    ranges: list[SensorRange]
 
 
 def create_binding(address: int, series_id: int) -> RateRecord:
@@ -44,10 +64,14 @@ def create_binding(address: int, series_id: int) -> RateRecord:
 def validate_chunk(chunk: Chunk) -> None:
     """Raise `ValueError` unless a collector can have produced `chunk`."""
     for device in chunk.devices:
-        if device.address < 0 or not 0 < device.series_id < 1 << 32:
+        if device.address < 0 or not (device.streams or 0 < device.series_id < 1 << 32):
             raise ValueError(f"device is out of range: {device.address=}, {device.series_id=}")
+        _validate_streams(device)
         for record in device.records:
-            if record.stream_id != device.address or not MIN_SECOND <= record.start < MAX_SECOND:
+            if (
+                get_address(record.stream_id) != device.address
+                or not MIN_SECOND <= record.start < MAX_SECOND
+            ):
                 raise ValueError(f"record is out of range: {record.stream_id=}, {record.start=}")
             if type(record) is NewestReading and (
                 record.symbol in (ABSENT, OVERWRITTEN) or not -(1 << 63) <= record.symbol < 1 << 63
@@ -60,43 +84,49 @@ def validate_chunk(chunk: Chunk) -> None:
         raise ValueError("a block must not have an ABSENT or OVERWRITTEN symbol")
 
 
-def select_new_records(
-    chunk: Chunk, sensors: Sequence[SensorInfo], summary: LinkSummary
-) -> tuple[list[Record], list[int]]:
-    """Return the records of a valid `chunk` that add to `summary`, and replace nothing in it.
-
-    Also return the indices of the devices that the register has no place for yet, as after a
-    restore. The edge keeps those.
-    """
+def plan_upload(
+    chunk: Chunk, sensors: Sequence[SensorInfo], view: SeriesView, recorder: BranchRecorder
+) -> UploadPlan:
+    """Return what a valid `chunk` adds to `view.stored`, in which it replaces nothing."""
+    summary, located = view.stored, _locate_devices(chunk, sensors)
+    plan = UploadPlan([], [], sorted(set(range(len(chunk.devices))) - located.keys()), [])
+    indices = [index for index, device in located.items() if device.streams]
+    placed = recorder.place_devices([(located[i].streams, _find_end(located[i])) for i in indices])
+    plan.branches.extend(each for each in placed if summary.branches.get(each.stream_id) != each)
+    if plan.branches:
+        return plan
+    branches, records = dict(zip(indices, placed, strict=True)), plan.records
     superseded, horizon = SupersededSeries(summary.states), get_horizon(summary)
-    records: list[Record] = []
-    unplaced = []
-    for index, device in enumerate(chunk.devices):
+    for index, device in located.items():
         address, rate = device.address, summary.rates.get(device.address)
-        is_bound = rate is None or rate.series_id in (0, device.series_id)
+        is_bound = device.streams or rate is None or rate.series_id in (0, device.series_id)
         end = MAX_SECOND if is_bound else superseded.get_end(device.series_id)
-        sensor = sensors[address] if address < len(sensors) else None
-        if end is None or sensor is None or compute_identity(sensor) != device.identity:
-            unplaced.append(index)
+        if end is None:
+            plan.unplaced_indices.append(index)
             continue
+        sensor = sensors[address]
         # After a sealed end, a reading is stored but excluded. Before, it would move the end.
         if sensor.is_end_unsealed and sensor.valid_until is not None:
             end = min(end, sensor.valid_until)
-            if any(
-                type(each) is Block and each.end > sensor.valid_until for each in device.records
-            ):
-                unplaced.append(index)
-        if rate is None:
+            if _find_end(device) > sensor.valid_until:
+                plan.unplaced_indices.append(index)
+        if rate is None and not device.streams:
             records.append(create_binding(address, device.series_id))
-        start = max(summary.series_starts.get(address, MIN_SECOND), horizon)
-        records += _clip_records(device, sensor, summary, (start, end))
+        key = branches[index].stream_id if device.streams else address
+        keyed = [replace(each, stream_id=key) for each in device.records]
+        plan.ranges.extend((key, each.start, each.end) for each in keyed if type(each) is Block)
+        start = max(summary.series_starts.get(key, MIN_SECOND), horizon)
+        added = list(_clip_records(keyed, sensor, summary, (start, end)))
+        if device.streams and (errors := list_time_errors(Branch(key, (0, 0), device.streams))):
+            records += find_time_errors(added, {key: errors})
+        records += added
     if LATE_UPLOAD_KEY not in summary.states and any(
         clip_ranges(summary.lost.get(each.stream_id, ()), each.start, each.end)
         for each in records
         if type(each) is Block
     ):
         records.insert(0, StateRecord(LATE_UPLOAD_KEY, (0, 0), b""))
-    return records, unplaced
+    return plan
 
 
 def create_risk_record(
@@ -124,19 +154,57 @@ def _is_consistent(envelope: Envelope) -> bool:
     )
 
 
+def _validate_streams(device: DeviceRecords) -> None:
+    for previous, stream in pairwise((None, *device.streams)):
+        assert stream
+        is_valid = (
+            stream.address == device.address
+            and 0 <= stream.parent_id | stream.nonce < 1 << 32
+            and MIN_SECOND <= stream.start < MAX_SECOND
+            and 0 <= stream.time_error <= UNKNOWN_TIME_ERROR
+            and (previous is None or previous.start <= stream.start)
+        )
+        fields = stream.parent_id, stream.nonce, stream.start, stream.time_error
+        if not is_valid or stream.stream_id != compute_stream_id(*fields):
+            raise ValueError(f"stream is out of range or has another id: {stream}")
+
+
+def _locate_devices(chunk: Chunk, sensors: Sequence[SensorInfo]) -> dict[int, DeviceRecords]:
+    """Return the devices at the present addresses of their installations, by index in `chunk`."""
+    located, addresses = {}, dict[int, int]()
+    for index, device in enumerate(chunk.devices):
+        if device.address < len(sensors) and (
+            compute_identity(sensors[device.address]) == device.identity
+        ):
+            located[index] = device
+            continue
+        # After a restore, the repeated commands can have given out addresses in another order.
+        addresses = addresses or {
+            compute_identity(each): each.address for each in sensors if each.installation_id
+        }
+        if (address := addresses.get(device.identity)) is not None:
+            streams = tuple(replace(each, address=address) for each in device.streams)
+            located[index] = replace(device, address=address, streams=streams)
+    return located
+
+
+def _find_end(device: DeviceRecords) -> int:
+    return max((each.end for each in device.records if type(each) is Block), default=MIN_SECOND)
+
+
 def _clip_records(
-    device: DeviceRecords, sensor: SensorInfo, summary: LinkSummary, bounds: Range
+    records: Sequence[SpooledRecord], sensor: SensorInfo, summary: LinkSummary, bounds: Range
 ) -> Iterator[Record]:
-    address, (start, end) = device.address, bounds
-    covered = summary.covered.get(address, ())
+    start, end = bounds
     valid_from = MIN_SECOND if sensor.valid_from is None else sensor.valid_from
     valid_until = MAX_SECOND if sensor.valid_until is None else sensor.valid_until
-    for record in device.records:
+    for record in records:
+        covered = summary.covered.get(record.stream_id, ())
         if isinstance(record, SeriesStart):
-            if address not in summary.series_starts and start < end:
+            if record.stream_id not in summary.series_starts and start < end:
                 yield record
         elif isinstance(record, NewestReading):
-            newest = summary.newest.get(address)
+            newest = summary.newest.get(record.stream_id)
             first = max(start, valid_from, covered[-1][1] if covered else start)
             if max(first, newest.end if newest else first) <= record.second < min(end, valid_until):
                 yield record
@@ -148,11 +216,4 @@ def _clip_records(
             for low, high in find_gaps(covered, max(record.start, start), min(record.end, end)):
                 # As from a collector, no block spans a boundary of its installation.
                 cuts = sorted({cut for cut in (valid_from, valid_until) if low < cut < high})
-                yield from (_slice_block(record, *part) for part in pairwise([low, *cuts, high]))
-
-
-def _slice_block(block: Block, start: int, end: int) -> Block:
-    if (start, end) == (block.start, block.end):
-        return block
-    symbols = unpack_symbols([block.payload])[start - block.start : end - block.start]
-    return Block(block.stream_id, start, end, pack_symbols(symbols))
+                yield from (slice_block(record, *part) for part in pairwise([low, *cuts, high]))

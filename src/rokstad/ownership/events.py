@@ -11,6 +11,8 @@ from rokstad.ownership.worker_messages import Failure
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch, Limits
 from rokstad.protocol.records import LinkSummary, Record
+from rokstad.series.branches import BranchRecorder
+from rokstad.series.view import SeriesView
 
 ResignationReason = Literal["no_quorum", "local_replica_behind", "gateway_unreachable"]
 
@@ -21,7 +23,8 @@ class OwnedLink:
 
     link: str
     epoch: Epoch
-    # The records that are on a majority of replicas. Its blocks are also in the local store.
+    # The records in `view` that are on a majority of replicas, by address. Its blocks are also in
+    # the local store.
     summary: LinkSummary
     # Whether a recovered majority confirms that `summary` has all that earlier owners
     # acknowledged. Otherwise a range that it does not cover may exist elsewhere.
@@ -36,6 +39,13 @@ class OwnedLink:
     limits: Sequence[Limits] | None = None
     # The link time since which some streams wait for an absent replica.
     blocked_since: int | None = None
+    # The branches under which the store has the records of `summary`, and those of other devices.
+    view: SeriesView = field(init=False)
+    branches: BranchRecorder = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.view = SeriesView(self.sensors, self.summary)
+        self.branches = BranchRecorder(self.view)
 
     def set_limits(self, limits: Sequence[Limits]) -> None:
         """Pass changed `limits` to the collector, or keep them until there is one."""

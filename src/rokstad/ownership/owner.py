@@ -1,6 +1,6 @@
 """One epoch of a link's owner."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from rokstad.configuration.replica_set import ChangeReady
@@ -10,10 +10,13 @@ from rokstad.ownership.publication import Publisher
 from rokstad.ownership.quorum import QuorumWriter
 from rokstad.ownership.reconciliation import Reconciler
 from rokstad.ownership.runtime import ShardContext
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import LinkSummary, Record, StateRecord
 from rokstad.replication import messages
 from rokstad.replication.timers import RetryTimer
+from rokstad.series.branches import BranchRecorder
+from rokstad.storage.coverage import MAX_SECOND
 
 REQUEST_TIMEOUT_SECONDS = 5.0
 
@@ -31,13 +34,22 @@ class Owner:
     """Claims an epoch and, once a quorum has synced it, collects and serves the link."""
 
     def __init__(
-        self, context: ShardContext, driver: CollectorDriver, epoch: Epoch, tokens: dict[str, int]
+        self,
+        context: ShardContext,
+        driver: CollectorDriver,
+        epoch: Epoch,
+        tokens: dict[str, int],
+        sensors: Sequence[SensorInfo],
     ) -> None:
         self._context = context
         self._clock = context.runtime.clock
         self.epoch = epoch
-        self.publisher = Publisher(context, epoch)
+        self.publisher = Publisher(context, epoch, sensors)
         self.writer = QuorumWriter(context, self.publisher, tokens)
+        self.publisher.owned.branches = BranchRecorder(
+            self.publisher.view, epoch.number, self.writer.list_pending_records
+        )
+        self._adopted_keys: set[str] = set()
         self._reconciler = Reconciler(context, self.writer, self.publisher, self._apply_merge)
         self.driver = driver
         self._state_sequence = 0
@@ -104,7 +116,11 @@ class Owner:
         self.publisher.advance_time()
         self.publisher.set_read_quorum(self.writer.has_read_quorum())
         self.driver.has_quorum = replica_set.is_quorum(reachable)
+        drained_second = self._context.runtime.drained_seconds.get(self._context.link, MAX_SECOND)
+        self.publisher.owned.branches.drained_second = drained_second
         self.driver.process_ticks()
+        if self.publisher.view.provisional and self._reconciler.knows_first_branches:
+            self._adopt_branches()
         if self._barriers:
             self._resolve_barriers()
             self.writer.resend_lost_heartbeats()
@@ -123,10 +139,21 @@ class Owner:
 
     def _apply_merge(self, added: LinkSummary) -> None:
         self.publisher.set_read_quorum(self.writer.has_read_quorum())
+        self.publisher.owned.branches.knows_first_branches = self._reconciler.knows_first_branches
         if not self.publisher.is_started:
             self._context.runtime.counters["epochs"] += 1
             self.publisher.announce_ownership()
         self.driver.confirm_merge(added)
+
+    def _adopt_branches(self) -> None:
+        """Record the first branches that were begun without a recovered majority."""
+        adoptions = self.publisher.view.list_adoptions()
+        keys = sorted(adoptions.keys() - self._adopted_keys)
+        if keys and not self.publisher.view.is_outdated:
+            self._adopted_keys.update(keys)
+            revision = self.epoch.number, self.epoch.nonce
+            records = [StateRecord(key, revision, adoptions[key]) for key in keys]
+            self.writer.submit_write(records, lambda: None)
 
     def _resolve_barriers(self) -> None:
         barriers, self._barriers = self._barriers, []

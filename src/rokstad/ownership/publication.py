@@ -19,6 +19,7 @@ from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LinkSummary, LogChunk, Record
 from rokstad.replication.coverage import clip_coverage
 from rokstad.replication.timers import RetryTimer
+from rokstad.series.view import SeriesView
 from rokstad.storage.coverage import MAX_SECOND, subtract_coverage
 from rokstad.storage.range_list import pack_long_lists
 from rokstad.storage.summary import (
@@ -48,14 +49,21 @@ class Publisher:
     do not wait for that.
     """
 
-    def __init__(self, context: ShardContext, epoch: Epoch) -> None:
+    def __init__(self, context: ShardContext, epoch: Epoch, sensors: Sequence[SensorInfo]) -> None:
         self._context = context
         self._clock = context.runtime.clock
         self._unpublished: dict[int, _UnpublishedWrite] = {}
         self._refresh_timer = RetryTimer(self._clock, 0.25)
         self._packing_timer = RetryTimer(self._clock, _PACKING_INTERVAL_SECONDS)
         self.durable = LinkSummary()
-        self.owned = OwnedLink(context.link, epoch, LinkSummary(), gateways=context.gateways)
+        self.owned = OwnedLink(
+            context.link,
+            epoch,
+            LinkSummary(),
+            sensors=sensors,
+            gateways=context.gateways,
+        )
+        self.view = self.owned.view = SeriesView(sensors, self.durable)
         self.is_started = False
         # Whether the local replica lacks durable blocks that only repair can supply.
         self.is_behind = False
@@ -74,6 +82,7 @@ class Publisher:
     def add_committed_write(self, sequence: int, records: list[Record], is_local: bool) -> None:
         """Account for a write that is on a quorum, and if `is_local` in the local store."""
         merge_records(self.durable, records)
+        self.view.note_records(records)
         if is_local or not any(isinstance(record, Block | LogChunk) for record in records):
             self._publish_records(records)
         else:
@@ -128,21 +137,22 @@ class Publisher:
 
     def publish_merge(self, *, stored: LinkSummary, unverified: LinkSummary) -> None:
         """Publish durable records. The blocks of `unverified` wait for the local store."""
+        self.view.refresh()
         merge_coverage(self._withheld, unverified.covered)
         merge_chunks(self._withheld, unverified.chunks.values())
         parts = [
             each for each in (stored, replace(unverified, covered={})) if each != LinkSummary()
         ]
         for part in parts:
-            merge_summary(self.owned.summary, part)
+            merge_summary(self.owned.summary, self.view.select_summary(part))
         if self._publish_arrivals() or parts:
             self._emit_records([])
 
     def withdraw_damaged_records(self) -> None:
         """Withhold the published blocks that the local store has lost."""
         summary, local = self.owned.summary, self._context.get_local_summary()
-        missing = subtract_coverage(summary.covered, local.unpack_coverage())
-        summary.covered = subtract_coverage(summary.covered, missing)
+        missing = subtract_coverage(self.durable.covered, local.unpack_coverage())
+        summary.covered = subtract_coverage(summary.covered, self.view.select_coverage(missing))
         merge_coverage(self._withheld, missing)
         merge_chunks(self._withheld, summary.chunks.values())
         if self._publish_arrivals() or missing:
@@ -165,7 +175,7 @@ class Publisher:
             start = min((ranges[0][0] for ranges in awaited.values()), default=MAX_SECOND)
             withheld.covered = subtract_coverage(awaited, local.unpack_coverage(start))
             arrived = subtract_coverage(awaited, withheld.covered)
-            merge_coverage(self.owned.summary, arrived)
+            merge_coverage(self.owned.summary, self.view.select_coverage(arrived))
             chunks = local.find_missing_chunks(withheld.chunks.values())
             withheld.chunks = {each.key: each for each in chunks if not each.is_expired(horizon)}
         self.is_behind = bool(withheld.covered or withheld.chunks)
@@ -173,9 +183,9 @@ class Publisher:
         return bool(arrived)
 
     def _publish_records(self, records: list[Record]) -> None:
-        if records:
-            merge_records(self.owned.summary, records)
-            self._emit_records(records)
+        if selected := self.view.select_records(records):
+            merge_records(self.owned.summary, selected)
+            self._emit_records(selected)
 
     def _emit_records(self, records: list[Record]) -> None:
         if self.is_started:

@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 
 from rokstad.ownership.publication import Publisher
 from rokstad.ownership.runtime import ShardContext
+from rokstad.protocol.records import Record
 from rokstad.replication import messages
 from rokstad.replication.timers import BATCH_DELAY_SECONDS, RetryTimer
 from rokstad.storage.batches import PackedRecord, pack_records, unpack_records
@@ -101,6 +102,10 @@ class QuorumWriter:
         self._pending[sequence] = _PendingWrite(packed, on_commit, self._clock.now)
         request = messages.Write(self._epoch, self.round_number, sequence, packed, may_wait)
         self._context.broadcast_message(request, may_wait=may_wait)
+
+    def list_pending_records(self) -> list[Record]:
+        """Return the records of the writes that are not yet committed, in order."""
+        return [each for write in self._pending.values() for each in unpack_records(write.records)]
 
     def send_heartbeat(self, *, may_wait: bool = False) -> int:
         """Ask every replica to confirm the epoch, and return the heartbeat's sequence number."""

@@ -52,6 +52,8 @@ from rokstad.storage.summary import (
 
 # The sequence number of a revision that supersedes those of the same epoch's collector.
 _LAST_SEQUENCE = 1 << 62
+# Not empty from an epoch in which all disks were empty, until a majority has recovered.
+_NEW_LINK_KEY = "series/new-link/1"
 
 
 @dataclass
@@ -99,6 +101,12 @@ class Reconciler:
     def has_uncopied_records(self) -> bool:
         """Whether a replica set change must wait for its newcomer to copy durable records."""
         return bool(self._uncopied.covered or self._uncopied.chunks)
+
+    @property
+    def knows_first_branches(self) -> bool:
+        """Whether an address without records has none on an absent replica either."""
+        record = self._durable.states.get(_NEW_LINK_KEY)
+        return self.has_complete_metadata or bool(record and record.value)
 
     def get_repairing_coverage(self) -> Coverage:
         """Return the ranges that a reachable replica holds, but no quorum yet."""
@@ -150,6 +158,7 @@ class Reconciler:
         comparison = self._compare_reports(self._reports.copy())
         union, summaries = comparison.union, comparison.summaries
         merge_records(union, self._update_deferral(comparison.reports, union))
+        merge_records(union, self._update_new_link(comparison.reports, union))
         added = LinkSummary(lost=subtract_coverage(union.lost, self._durable.lost))
         merge_records(added, find_missing_metadata(self._durable, union))
         lacking = dict.fromkeys(
@@ -207,6 +216,18 @@ class Reconciler:
             value = saved.value if saved and saved.value.startswith(ALL_BACKLOGS) else ALL_BACKLOGS
             return [StateRecord(DEFERRED_BACKLOGS_KEY, (epoch_number, 0), value)]
         return []
+
+    def _update_new_link(self, reports: dict[str, Report], union: LinkSummary) -> list[Record]:
+        epoch_number, saved = self._publisher.owned.epoch.number, union.states.get(_NEW_LINK_KEY)
+        recovered = {node for node, report in reports.items() if report.is_recovered}
+        if self._context.replica_set.is_quorum_without_newcomer(recovered):
+            return (
+                [StateRecord(_NEW_LINK_KEY, (epoch_number, 1), b"")]
+                if saved and saved.value
+                else []
+            )
+        is_new = not saved and all(report.has_empty_disk for report in reports.values())
+        return [StateRecord(_NEW_LINK_KEY, (0, 0), b"new")] if is_new else []
 
     def _finish_merge(self, comparison: _Comparison, added: LinkSummary) -> None:
         """`added` has the metadata that is now durable, and receives the blocks and chunks."""

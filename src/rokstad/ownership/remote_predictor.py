@@ -10,6 +10,7 @@ from rokstad.ownership.link_faults import LinkFault, LinkFaults
 from rokstad.ownership.runtime import NodeRuntime
 from rokstad.prediction.neighbourhood import get_history_seconds
 from rokstad.protocol.records import Block
+from rokstad.protocol.streams import MIN_BRANCH_ID
 from rokstad.replication.history import HistoryLoad
 from rokstad.replication.messages import BlockReply
 
@@ -100,6 +101,7 @@ class RemotePredictor:
 
     def observe_blocks(self, link: str, blocks: list[Block]) -> None:
         """Learn from new blocks of a link whose collector has another predictor."""
+        blocks = [each for each in blocks if each.stream_id < MIN_BRANCH_ID]
         if self.state in (TrainingState.QUEUED, TrainingState.LOADING):
             self._early_blocks[link] += blocks
         elif blocks and not self.remote.worker.is_congested:

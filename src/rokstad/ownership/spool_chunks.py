@@ -8,18 +8,22 @@ import msgspec
 
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Block, Envelope, NewestReading, SeriesStart
+from rokstad.protocol.records import Block, Envelope, NewestReading, SeriesStart, Stream
 
-SpooledRecord = Block | Envelope | NewestReading | SeriesStart
+SpooledRecord = Block | NewestReading | SeriesStart | Envelope
 
 
 class DeviceRecords(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Records of the device `series_id`, verified with the key of the installation `identity`."""
+    """Records of one device, verified with the key of the installation `identity`.
+
+    `streams` are consecutive, and reach from the records' first second to the device's newest.
+    """
 
     address: int
     identity: int
     series_id: int
     records: list[SpooledRecord]
+    streams: tuple[Stream, ...] = ()
 
 
 class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -40,14 +44,17 @@ def compute_identity(sensor: SensorInfo) -> int:
 
 def merge_chunks(chunks: Iterable[Chunk]) -> Chunk:
     """Return one chunk for `chunks`, oldest first, with each run of a device as one block."""
-    records: dict[tuple[int, int, int], list[SpooledRecord]] = {}
+    records: dict[tuple[int, int, int, tuple[Stream, ...]], list[SpooledRecord]] = {}
     risk_balance = None
     for chunk in chunks:
         risk_balance = risk_balance if chunk.risk_balance is None else chunk.risk_balance
         for device in chunk.devices:
-            key = device.address, device.identity, device.series_id
+            key = device.address, device.identity, device.series_id, device.streams
             records.setdefault(key, []).extend(device.records)
-    devices = [DeviceRecords(*key, _merge_records(records[key])) for key in sorted(records)]
+    devices = [
+        DeviceRecords(*key[:3], _merge_records(records[key]), key[3])
+        for key in sorted(records, key=lambda each: each[:3])
+    ]
     return Chunk(devices, risk_balance)
 
 

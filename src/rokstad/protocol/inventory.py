@@ -116,6 +116,8 @@ class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     sealed_gaps: SealedGaps | None = None
     # Overwritten seconds whose readings arrived all the same, and that a revision has taken in.
     recovered_ranges: tuple[Range, ...] = ()
+    # The `(first second, branch id)` pairs that an operator has chosen; see `series.view`.
+    sources: tuple[tuple[int, int], ...] = ()
     corrections: tuple[Correction, ...] = ()
     changes: tuple[Change, ...] = ()
 

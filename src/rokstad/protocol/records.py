@@ -1,6 +1,7 @@
 """The replicated facts of a link. Times are Unix seconds, and `end` is exclusive.
 
-Records merge in any order with the same result, so replicas need no agreed log.
+Records merge in any order with the same result, so replicas need no agreed log. Except in `Stream`,
+`stream_id` is the id of a branch, which `protocol.streams` defines.
 """
 
 import msgspec
@@ -8,6 +9,7 @@ import numpy as np
 
 from rokstad.codec.packing import pack_symbols
 from rokstad.protocol.rates import INITIAL_RATE, Rate, RateVersion
+from rokstad.protocol.streams import get_address
 
 # (epoch number, sequence number within the epoch)
 Revision = tuple[int, int]
@@ -34,32 +36,54 @@ class Block(_Record, frozen=True, tag=0):
 
 
 class Stream(_Record, frozen=True, tag=8):
-    """Describes the stream `stream_id`, which `protocol.streams` defines. Merged by union.
+    """A device's stream, which a collector has verified. An owner stores it within a `Branch`.
 
-    `start` is the end of the parent in the device's flash, or the first sample. `address` and
-    `error_bound` are those of the installation under which the device stamped the stream.
+    `start` is the end of the parent in the device's flash, or the first sample. A stream can be
+    empty. Its id is unique only at its `address`.
     """
 
     stream_id: int
     address: int
     parent_id: int
-    installation_id: int
     nonce: int
     start: int
     time_error: int
-    error_bound: float
+
+
+class Branch(_Record, frozen=True, tag=10):
+    """The streams whose records are stored under `stream_id`. The greatest revision wins.
+
+    `streams` has the newest ones and those with uncollected seconds, oldest first. Each supplies
+    the seconds up to the start of the next.
+    """
+
+    stream_id: int
+    revision: Revision
+    streams: tuple[Stream, ...]
+
+    @property
+    def address(self) -> int:
+        """The address of its installation."""
+        return get_address(self.stream_id)
+
+
+class TimeErrorRange(_Record, frozen=True, tag=11, order=True):
+    """Seconds with a `time_error` above 0. Merged by union; the greatest error of a second wins.
+
+    It is in the same write as the records that it describes.
+    """
+
+    stream_id: int
+    start: int
+    end: int
+    time_error: int
 
 
 class SeriesStart(_Record, frozen=True, tag=1):
-    """The first timestamp of the legacy stream `address`. Merged by minimum."""
+    """The authenticated first timestamp of a branch. Merged by minimum."""
 
-    address: int
+    stream_id: int
     start: int
-
-    @property
-    def stream_id(self) -> int:
-        """See `Block`."""
-        return self.address
 
 
 class LostRange(_Record, frozen=True, tag=2):
@@ -172,6 +196,8 @@ SymbolRecord = Block | NewestReading
 Record = (
     Block
     | Stream
+    | Branch
+    | TimeErrorRange
     | SeriesStart
     | LostRange
     | RateRecord
@@ -185,7 +211,7 @@ Record = (
 class LinkSummary(msgspec.Struct):
     """The merged records of a link, without payloads.
 
-    The keys of `rates` are addresses, and the other integer keys are stream ids.
+    The keys of `rates` are addresses, and the other integer keys are ids of branches.
     `covered` and `lost` hold sorted, disjoint `(start, end)` ranges.
     """
 
@@ -196,7 +222,8 @@ class LinkSummary(msgspec.Struct):
     states: dict[str, StateRecord] = {}
     newest: dict[int, NewestReading] = {}
     chunks: dict[str, ChunkHeader] = {}
-    streams: dict[int, Stream] = {}
+    branches: dict[int, Branch] = {}
+    time_errors: dict[int, tuple[TimeErrorRange, ...]] = {}
     envelopes: dict[int, tuple[Envelope, ...]] = {}
 
     @property

@@ -94,6 +94,8 @@ def _omit_equal_metadata(summary: LinkSummary, other: LinkSummary) -> LinkSummar
         rates=_omit_equal_items(summary.rates, other.rates),
         states=_omit_equal_items(summary.states, other.states),
         newest=_omit_equal_items(summary.newest, other.newest),
+        branches=_omit_equal_items(summary.branches, other.branches),
+        time_errors=_omit_equal_items(summary.time_errors, other.time_errors),
         envelopes=_omit_equal_items(summary.envelopes, other.envelopes),
     )
 

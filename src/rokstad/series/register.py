@@ -1,30 +1,14 @@
-"""Which stream the register assigns to each second of a sensor, and which revisions changed that.
+"""Which installation supplies each second of a sensor, and which revisions changed that.
 
-A sensor's series is the concatenation of its installations' sources. Only `get_source` knows where
-an installation's readings are stored.
+A sensor's series is the concatenation of its installations. `series.view` has their sources.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
 
 from rokstad.protocol.inventory import SensorInfo, is_in_service
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
-
-
-class Source(NamedTuple):
-    """A stored stream supplies the seconds `[start, end)` of a series."""
-
-    link: str
-    stream_id: int
-    start: int
-    end: int
-
-
-def get_source(sensor: SensorInfo) -> Source:
-    """Return the source of an installation. Each address has one stream, with the same number."""
-    return Source(sensor.link, sensor.address, *get_installed_range(sensor))
 
 
 def get_installed_range(sensor: SensorInfo) -> Range:

@@ -17,7 +17,13 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
 from rokstad.protocol.records import Envelope, LinkSummary, NewestReading
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
-from rokstad.series.register import get_source, has_bounds, has_ended, has_unsealed_gaps
+from rokstad.series.register import (
+    get_installed_range,
+    has_bounds,
+    has_ended,
+    has_unsealed_gaps,
+)
+from rokstad.series.view import SeriesView, Source, clip_sources
 from rokstad.storage.coverage import Coverage, clip_ranges
 from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon
 
@@ -36,6 +42,8 @@ class SpanPlan:
     uncovered: list[Range]
     undecoded: list[Range]
     lost: list[Range]
+    # The branches under which its seconds are stored.
+    sources: list[Source]
 
     @property
     def address(self) -> int:
@@ -58,14 +66,21 @@ class GapReport(msgspec.Struct, array_like=True):
 class StoredSeries:
     """A view of one installation in `summary`. It is valid until the summary changes.
 
-    It supplies `[start, end)`. With `is_device_query`, no reading is excluded.
+    `summary` is the part of the stored one that `view` selects. The installation supplies
+    `[start, end)`. With `is_device_query`, no reading is excluded.
     """
 
     def __init__(
-        self, sensor: SensorInfo, summary: LinkSummary, *, is_device_query: bool = False
+        self,
+        sensor: SensorInfo,
+        summary: LinkSummary,
+        view: SeriesView | None = None,
+        *,
+        is_device_query: bool = False,
     ) -> None:
         self.sensor, self._is_device_query = sensor, is_device_query
-        _, stream_id, self.start, self._valid_until = get_source(sensor)
+        stream_id, (self.start, self._valid_until) = sensor.address, get_installed_range(sensor)
+        self._view = view
         self.end = self._valid_until
         self.horizon = max(MIN_SECOND, get_horizon(summary))
         self.first_sample = summary.series_starts.get(stream_id)
@@ -105,6 +120,8 @@ class StoredSeries:
     def is_sealed(self, start: int, end: int) -> bool:
         """Return whether no pending seal or revision can change a row in `[start, end)`."""
         sensor = self.sensor
+        if self._view and sensor.address in self._view.provisional and end > self.start:
+            return False
         if self._is_device_query or end <= self.start:
             return True
         if (sensor.is_end_unsealed and end > self.end) or self.list_recoveries(start, end):
@@ -171,7 +188,13 @@ class StoredSeries:
         if self._valid_until < end:  # No collector requests these seconds.
             undecoded = clip_ranges(undecoded, start, self._valid_until)
         lost = subtract_ranges(sampled, undecoded)
-        return SpanPlan(self.sensor, start, end, uncovered, undecoded, lost)
+        address, view = self.sensor.address, self._view
+        sources = (
+            clip_sources(view.get_sources(address), start, end)
+            if view
+            else [Source(address, start, end)]
+        )
+        return SpanPlan(self.sensor, start, end, uncovered, undecoded, lost, sources)
 
     def list_unsealed_gaps(self, start: int, end: int) -> list[Range]:
         """Return the seconds of `[start, end)` for which an absent replica may have a block."""

@@ -11,9 +11,10 @@ from rokstad.ownership.events import OwnedLink
 from rokstad.prediction.neighbourhood import Neighbourhood, get_history_seconds, plan_neighbourhoods
 from rokstad.protocol.link import LinkConfig, Packet
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Record
+from rokstad.protocol.records import Branch, Record
 from rokstad.replication import messages
 from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, Outbox, decode_frame
+from rokstad.series.branches import BranchRecorder
 from rokstad.simulation.runner import LocalLink
 
 NODE = NodeInfo("node", "", 0)
@@ -50,6 +51,7 @@ class IdealNode:
         self, link: str, records: list[Record], on_result: Callable[[bool], None]
     ) -> None:
         self._links[link].add_records(records)
+        self._links[link].collector.confirm_records([r for r in records if type(r) is Branch])
         self._publish_records(link, records)
         on_result(True)
 
@@ -74,13 +76,14 @@ class IdealNode:
 
     def _begin_epoch(self, link: str, number: int) -> None:
         local = self._links[link]
-        self.owned_links[link] = OwnedLink(
-            link, Epoch(number, 1), local.summary, True, sensors=local.config.sensors
+        owned = self.owned_links[link] = OwnedLink(
+            link, Epoch(number, 1), local.series_summary, True, sensors=local.config.sensors
         )
+        owned.view, owned.branches = local.view, BranchRecorder(local.view)
 
     def _publish_records(self, link: str, records: list[Record]) -> None:
         self.records[link] += records
-        self.intake.publish_records(link, records)
+        self.intake.publish_records(link, self._links[link].view.select_records(records))
 
     def _process_ticks(self, link: str, batch: messages.TickBatch) -> messages.TickReply | None:
         local, owned, beacons = self._links[link], self.owned_links[link], list[Packet]()

@@ -16,6 +16,8 @@ from rokstad.protocol.link import LinkConfig, Packet
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.rates import Epoch, Limits
 from rokstad.protocol.records import Block, LinkSummary, Record
+from rokstad.series.branches import BranchRecorder
+from rokstad.series.view import SeriesView
 from rokstad.storage.coverage import SensorRange
 from rokstad.storage.store import Store
 from rokstad.storage.summary import merge_records
@@ -36,11 +38,14 @@ class LocalLink:
             neighbourhood=neighbourhood, second=start,
         )  # fmt: skip
         self.config, self.neighbourhood = config, neighbourhood
-        self.summary = LinkSummary()
+        # The stored records, and their part in the view.
+        self.summary, self.series_summary = LinkSummary(), LinkSummary()
+        self.view = SeriesView(config.sensors, self.summary)
+        self._branches = BranchRecorder(self.view)
         self._limits: Sequence[Limits] | None = None
         self._earlier_counters: Counter[str] = Counter()
         self._link, self._store = config.link, store
-        self._source = LinkSource(self.summary, config.sensors)
+        self._source = LinkSource(self.series_summary, config.sensors, self.view)
         self._stream = OrderedStream(
             Cursor(Selection()), Catalog({config.link: config.sensors}, generation=0)
         )
@@ -49,14 +54,19 @@ class LocalLink:
     def advance(self, second: int, arrivals: list[Packet], *, can_transmit: bool = True) -> Step:
         """Process one tick. Its records are durable at once."""
         step = self.collector.advance(second, arrivals, can_transmit=can_transmit)
-        self.add_records(step.records)
+        self.add_records(self.view.convert_collected_records(step.records))
+        if branches := self._branches.record_streams(step.records):
+            self.add_records(list(branches))
+            step.records.extend(branches)
         self.collector.confirm_records(step.records)
         return step
 
     def add_records(self, records: list[Record]) -> None:
         """Store `records`, and pass them to the stream."""
         merge_records(self.summary, records)
-        self._source.note_records(records)
+        self.view.note_records(records)
+        merge_records(self.series_summary, selected := self.view.select_records(records))
+        self._source.note_records(selected)
         self._unwritten += records
         if len(self._unwritten) >= _WRITE_BATCH_RECORDS:
             self._write_records()

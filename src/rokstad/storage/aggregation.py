@@ -12,8 +12,8 @@ import structlog
 
 from rokstad.arrays import IntArray
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range, subtract_ranges
-from rokstad.steps import Steps, run_all_steps
+from rokstad.protocol.ranges import Range
+from rokstad.steps import Steps
 from rokstad.storage.buffer import require_complete
 from rokstad.storage.catalog import Catalog
 from rokstad.storage.coverage import expand_runs
@@ -54,6 +54,14 @@ def read_statistics(
     store cannot answer for an included second.
     """
     query = RollupQuery(sensors, edges)
+    yield from add_statistics(store, link, query, included)
+    return query.finish_statistics()
+
+
+def add_statistics(
+    store: Store, link: str, query: RollupQuery, included: Sequence[Sequence[Range]]
+) -> Steps[None]:
+    """Add the `included` seconds of each branch of `query.addresses` to its row of `query`."""
     ranges = query.pack_ranges(included)
     catalog = store.archive.find_catalog(link)
     if catalog and len(ranges) and query.max_interval_seconds >= ROLLUP_SECONDS:
@@ -70,23 +78,10 @@ def read_statistics(
         if not query.add_symbols(parts, symbols):
             require_complete(symbols, link)
         yield
-    return query.finish_statistics()
 
 
-def read_rollups(
-    store: Store,
-    link: str,
-    sensors: Sequence[SensorInfo],
-    edges: IntArray,
-    included: Sequence[Sequence[Range]],
-) -> Rollups:
-    """Like `read_statistics`, as values, and without the seconds that the store lacks."""
-    stored = store.get_coverage(link, int(edges[0]), int(edges[-1]))
-    included = [
-        subtract_ranges(ranges, subtract_ranges(ranges, stored.get(sensor.address, ())))
-        for sensor, ranges in zip(sensors, included, strict=True)
-    ]
-    statistics = run_all_steps(read_statistics(store, link, sensors, edges, included))
+def convert_statistics(statistics: IntArray, sensors: Sequence[SensorInfo]) -> Rollups:
+    """Return the values of a result of `read_statistics`."""
     shape, error_bounds = statistics.shape[1:], [sensor.error_bound for sensor in sensors]
     values = reconstruct_statistics(
         statistics.reshape(STATISTIC_COUNT, -1), error_bounds, [shape[1]] * shape[0]
@@ -178,7 +173,10 @@ def _add_segment(
             is_read = np.isin(ranges[:, 0], rows)
             if is_read.any():
                 columns = _convert_rollups(
-                    rollups, segment, [query.sensors[row] for row in rows.tolist()]
+                    rollups,
+                    segment,
+                    query.addresses[rows],
+                    [query.sensors[row] for row in rows.tolist()],
                 )
                 period, batch, ranges = (
                     (segment.start, segment.end),
@@ -191,13 +189,12 @@ def _add_segment(
 
 
 def _convert_rollups(
-    rollups: SegmentRollups, segment: Segment, sensors: Sequence[SensorInfo]
+    rollups: SegmentRollups, segment: Segment, addresses: IntArray, sensors: Sequence[SensorInfo]
 ) -> IntArray:
     """Return the rollups of `sensors` with shape [STORED_COLUMN_COUNT, sensors, buckets]."""
     bucket_count = (segment.end - segment.start) // ROLLUP_SECONDS
     columns = np.zeros((STORED_COLUMN_COUNT, len(sensors), bucket_count), np.int64)
     columns[GAP_DIGEST] = EMPTY_DIGEST
-    addresses = np.array([sensor.address for sensor in sensors])
     error_bounds = np.array([sensor.error_bound for sensor in sensors])
     firsts = rollups.address.searchsorted(addresses)
     counts = rollups.address.searchsorted(addresses, "right") - firsts

@@ -16,6 +16,7 @@ from rokstad.arrays import IntArray
 from rokstad.codec.packing import unpack_symbols
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.records import Block, Record
+from rokstad.protocol.streams import MIN_BRANCH_ID, get_address
 from rokstad.storage.coverage import HOUR_SECONDS, MAX_SECOND, MIN_SECOND, SensorRange
 
 ADDRESS_MASK_BITS = 63
@@ -32,6 +33,7 @@ class BlockBatch(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=5):
     """Valid blocks that intersect an hour. The batch provides only their seconds within it.
 
     `start`, `end` and `address_mask` bound the blocks. `headers` has a `_HEADER` per block.
+    A block's `stream_id` is the address in its header plus `id_offset`.
     """
 
     hour: int
@@ -40,27 +42,30 @@ class BlockBatch(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=5):
     address_mask: int
     headers: bytes
     payloads: bytes
+    id_offset: int = 0
 
 
 PackedRecord = Record | BlockBatch
 
 
-def compute_address_mask(addresses: Iterable[int]) -> int:
-    """Return a one-hash Bloom filter of `addresses`."""
-    return sum({_ADDRESS_BITS[address % ADDRESS_MASK_BITS] for address in addresses})
+def compute_address_mask(stream_ids: Iterable[int]) -> int:
+    """Return a one-hash Bloom filter of the addresses of `stream_ids`."""
+    return sum({_ADDRESS_BITS[get_address(each)] for each in stream_ids})
 
 
 def pack_records(records: Iterable[PackedRecord]) -> list[PackedRecord]:
     """Replace the blocks among `records` by a batch per hour. Raise `ValueError` if invalid."""
     packed: list[PackedRecord] = []
-    blocks_by_hour: dict[int, list[Block]] = defaultdict(list)
+    groups: dict[tuple[int, int], list[Block]] = defaultdict(list)
     for record in records:
         if type(record) is not Block:
             packed.append(record)
             continue
-        address, start, end = record.stream_id, record.start, record.end
-        if not (0 <= address < MAX_LINK_ADDRESSES and MIN_SECOND <= start <= end <= MAX_SECOND):
-            raise ValueError(f"block is out of range: {address=}, {start=}, {end=}")
+        stream_id, start, end = record.stream_id, record.start, record.end
+        id_offset = stream_id - stream_id % MAX_LINK_ADDRESSES
+        is_valid_id = not id_offset or MIN_BRANCH_ID <= id_offset < 2 * MIN_BRANCH_ID
+        if not (is_valid_id and MIN_SECOND <= start <= end <= MAX_SECOND):
+            raise ValueError(f"block is out of range: {stream_id=}, {start=}, {end=}")
         payload = record.payload
         symbol_count = len(
             payload if payload.isascii() else payload.translate(None, _CONTINUATION_BYTES)
@@ -69,10 +74,10 @@ def pack_records(records: Iterable[PackedRecord]) -> list[PackedRecord]:
             raise ValueError(f"payload must hold {end - start} symbols, got {symbol_count}")
         hour = start - start % HOUR_SECONDS
         while hour < end:
-            blocks_by_hour[hour].append(record)
+            groups[hour, id_offset].append(record)
             hour += HOUR_SECONDS
-    for hour, blocks in blocks_by_hour.items():
-        packed.append(_pack_blocks(hour, blocks))
+    for (hour, id_offset), blocks in groups.items():
+        packed.append(_pack_blocks(hour, id_offset, blocks))
     return packed
 
 
@@ -89,7 +94,8 @@ def unpack_records(records: Iterable[PackedRecord]) -> list[Record]:
             continue
         offset, payloads, hour = 0, record.payloads, record.hour
         for address, start, length, size in _HEADER.iter_unpack(record.headers):
-            block = Block(address, start, start + length, payloads[offset : offset + size])
+            payload = payloads[offset : offset + size]
+            block = Block(record.id_offset + address, start, start + length, payload)
             offset += size
             if start < hour or start + length > hour + HOUR_SECONDS:
                 if block in crossing:
@@ -121,10 +127,13 @@ class BlockTable(NamedTuple):
     payloads: bytes
 
     @classmethod
-    def from_headers(cls, headers: bytes | bytearray, payloads: bytes = b"") -> Self:
+    def from_headers(
+        cls, headers: bytes | bytearray, payloads: bytes = b"", id_offsets: IntArray | int = 0
+    ) -> Self:
         """Parse the concatenated fields of batches. Only `unpack_symbols` needs `payloads`."""
         fields = np.frombuffer(headers, _HEADER_TYPE)
-        addresses, starts, sizes = fields["address"], fields["start"], fields["size"]
+        addresses = fields["address"].astype(np.int64) + id_offsets
+        starts, sizes = fields["start"], fields["size"]
         offsets = np.cumsum(sizes, dtype=np.int64)
         columns = np.stack([addresses, starts, starts + fields["length"], offsets - sizes, offsets])
         return cls(columns[:, np.lexsort((starts, addresses))], payloads)
@@ -133,7 +142,10 @@ class BlockTable(NamedTuple):
     def from_batches(cls, batches: Sequence[BlockBatch]) -> Self:
         """Return all blocks of `batches`."""
         headers = b"".join([batch.headers for batch in batches])
-        return cls.from_headers(headers, b"".join([batch.payloads for batch in batches]))
+        id_offsets = np.array([batch.id_offset for batch in batches], np.int64)
+        counts = np.array([len(batch.headers) // HEADER_BYTES for batch in batches], np.int64)
+        payloads = b"".join([batch.payloads for batch in batches])
+        return cls.from_headers(headers, payloads, id_offsets.repeat(counts))
 
     def select_addresses(self, addresses: Iterable[int]) -> "BlockTable":
         """Return the blocks of `addresses`."""
@@ -154,11 +166,16 @@ class BlockTable(NamedTuple):
         return unpack_symbols([payloads[first:end] for first, end in bounds])
 
 
-def _pack_blocks(hour: int, blocks: Sequence[Block]) -> BlockBatch:
+def _pack_blocks(hour: int, id_offset: int, blocks: Sequence[Block]) -> BlockBatch:
     first_start, last_end, address_mask = MAX_SECOND, MIN_SECOND, 0
     headers, payloads = [], []
     for block in blocks:
-        address, start, end, payload = block.stream_id, block.start, block.end, block.payload
+        address, start, end, payload = (
+            block.stream_id - id_offset,
+            block.start,
+            block.end,
+            block.payload,
+        )
         if start < first_start:
             first_start = start
         if end > last_end:
@@ -167,5 +184,5 @@ def _pack_blocks(hour: int, blocks: Sequence[Block]) -> BlockBatch:
         headers.append(_HEADER.pack(address, start, end - start, len(payload)))
         payloads.append(payload)
     return BlockBatch(
-        hour, first_start, last_end, address_mask, b"".join(headers), b"".join(payloads)
+        hour, first_start, last_end, address_mask, b"".join(headers), b"".join(payloads), id_offset
     )

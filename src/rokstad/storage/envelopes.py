@@ -10,6 +10,7 @@ from functools import lru_cache
 import msgspec
 
 from rokstad.protocol.records import Envelope, LinkSummary
+from rokstad.protocol.streams import get_address
 
 OBSOLETE_ENVELOPES_KEY = "envelopes/obsolete/1"
 # Beyond this number, a stream's oldest envelope is dropped, and its seconds are unknown again.
@@ -23,7 +24,8 @@ class ObsoleteEnvelopes(msgspec.Struct, frozen=True, array_like=True):
     exempt_stream_ids: frozenset[int] = frozenset()
 
     def includes_envelope(self, envelope: Envelope) -> bool:
-        return envelope.end <= self.end and envelope.stream_id not in self.exempt_stream_ids
+        is_exempt = get_address(envelope.stream_id) in self.exempt_stream_ids
+        return envelope.end <= self.end and not is_exempt
 
 
 def list_envelopes(summary: LinkSummary) -> list[Envelope]:

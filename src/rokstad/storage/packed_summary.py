@@ -69,7 +69,7 @@ class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class SensorTables(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The series starts, rates and newest readings, as an encoded `LinkSummary`."""
+    """The records that belong to no period, except states, as an encoded `LinkSummary`."""
 
     digest: int
     data: bytes
@@ -82,7 +82,8 @@ class SensorTables(msgspec.Struct, frozen=True, array_like=True, gc=False):
             rates=dict(sorted(summary.rates.items())),
             newest=dict(sorted(summary.newest.items())),
             envelopes=dict(sorted(summary.envelopes.items())),
-            streams=dict(sorted(summary.streams.items())),
+            branches=dict(sorted(summary.branches.items())),
+            time_errors=dict(sorted(summary.time_errors.items())),
         )
         data = msgspec.msgpack.encode(tables)
         return cls(_compute_digest(data), data)

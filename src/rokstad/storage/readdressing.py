@@ -11,15 +11,15 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from rokstad.protocol.records import (
+    Branch,
     LinkSummary,
     LogChunk,
-    LostRange,
-    NewestReading,
     RateRecord,
     Record,
-    SeriesStart,
     StateRecord,
+    Stream,
 )
+from rokstad.protocol.streams import get_address, replace_address
 from rokstad.storage.buffer import require_complete
 from rokstad.storage.coverage import (
     DAY_SECONDS,
@@ -86,8 +86,10 @@ def readdress_link(
         store.erase_released_entries()
         store.identities.replace_link(link, identities)
         return None
-    addresses = {address: address for address in range(max(len(stored), *summary.covered, 0) + 1)}
-    common = {key: ranges for key, ranges in summary.covered.items() if key < common_count}
+    addresses = {key: key for key in _list_keys(summary)}
+    common = {
+        key: ranges for key, ranges in summary.covered.items() if get_address(key) < common_count
+    }
     with closing(Store(directory / STORE_DIRECTORY)) as superseded:
         superseded.identities.extend_link(link, stored)
         superseded.write({link: [*list_metadata_records(summary), *chunks]})
@@ -101,7 +103,7 @@ def readdress_link(
         sealed = unpack_coverage(*(segment.coverage for segment in retained))
         _write_segments(store, store, link, subtract_coverage(common, sealed), addresses, now)
         catalog.remove_segments(obsolete_names, is_synced=True)
-        common_addresses = {address: address for address in range(common_count)}
+        common_addresses = {key: key for key in addresses if get_address(key) < common_count}
         store.replace_log_entries(link, _translate_metadata(summary, common_addresses), chunks)
         store.erase_released_entries()
     store.identities.begin_transfer(link)
@@ -134,7 +136,12 @@ def transfer_link(
     """
     stored, identities = source.identities.links[link], destination.identities.links[link]
     common_count = count_common_addresses(stored, identities)
-    addresses, summary = map_addresses(stored, identities), source.get_summary(link)
+    moves, summary = map_addresses(stored, identities), source.get_summary(link)
+    addresses = {
+        key: replace_address(key, moves[get_address(key)])
+        for key in _list_keys(summary)
+        if get_address(key) in moves
+    }
     unchanged = _list_segments_below(source, link, common_count)
     remaining = subtract_coverage(
         summary.covered, unpack_coverage(*(segment.coverage for segment in unchanged))
@@ -158,7 +165,7 @@ def transfer_link(
         "and restore again"
         if stored[address] != UNKNOWN_IDENTITY
         else f"the readings at {address=} of link {link!r}, whose sensor is unknown"
-        for address in sorted(summary.covered.keys() - addresses.keys())
+        for address in sorted(set(map(get_address, summary.covered.keys() - addresses.keys())))
     ]
     if common_chunks == chunks and _find_highest_address(summary) < common_count:
         records += summary.states.values()
@@ -172,9 +179,16 @@ def transfer_link(
     return omissions
 
 
+def _list_keys(summary: LinkSummary) -> set[int]:
+    """Return the addresses and the ids of branches that have a record."""
+    ranges = summary.covered, summary.lost, summary.time_errors, summary.envelopes
+    return set[int]().union(
+        *ranges, summary.series_starts, summary.rates, summary.newest, summary.branches
+    )
+
+
 def _find_highest_address(summary: LinkSummary) -> int:
-    tables = summary.covered, summary.lost, summary.series_starts, summary.rates, summary.newest
-    return max((address for table in tables for address in table), default=-1)
+    return max(map(get_address, _list_keys(summary)), default=-1)
 
 
 def _list_segments_below(store: Store, link: str, address_limit: int) -> list[Segment]:
@@ -194,10 +208,14 @@ def _translate_metadata(summary: LinkSummary, addresses: Mapping[int, int]) -> l
     for record in list_metadata_records(replace(summary, rates=rates)):
         if isinstance(record, StateRecord):
             records += [record] if record.key in _LINK_STATE_KEYS else []
-        elif isinstance(record, RateRecord | SeriesStart) and record.address in addresses:
-            records.append(replace(record, address=addresses[record.address]))
-        elif isinstance(record, LostRange | NewestReading) and record.stream_id in addresses:
-            records.append(replace(record, stream_id=addresses[record.stream_id]))
+        elif isinstance(record, RateRecord):
+            records.append(record)
+        elif not isinstance(record, LogChunk | Stream) and record.stream_id in addresses:
+            moved = replace(record, stream_id=addresses[record.stream_id])
+            if isinstance(moved, Branch):
+                streams = tuple(replace(each, address=moved.address) for each in moved.streams)
+                moved = replace(moved, streams=streams)
+            records.append(moved)
     return records
 
 

@@ -4,7 +4,7 @@ A segment has one for each aligned interval that it covers in full. They include
 because a sensor's valid range can be edited.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -28,11 +28,11 @@ class Rollups:
 
 
 def compute_rollups(
-    runs: Sequence[SensorRange], symbols: IntArray, error_bounds: Sequence[float]
+    runs: Sequence[SensorRange], symbols: IntArray, error_bounds: Mapping[int, float]
 ) -> tuple[IntArray, IntArray, Rollups]:
     """Return the address, first second and rollup of each interval that lies within a run.
 
-    `error_bounds` is indexed by address.
+    `error_bounds` is keyed by the ids of `runs`.
     """
     addresses: list[int] = []
     starts: list[int] = []

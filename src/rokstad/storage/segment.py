@@ -16,6 +16,7 @@ import numpy as np
 import pyarrow as pa
 
 from rokstad.protocol.ranges import Range
+from rokstad.protocol.streams import get_address
 from rokstad.storage.checksums import FileChecksums
 from rokstad.storage.coverage import (
     HOUR_SECONDS,
@@ -102,8 +103,10 @@ class Segment(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def address_limit(self) -> int:
         """The least address above all those of `coverage`."""
         if isinstance(self.stored_coverage, bytes):
-            return int(decode_table(self.stored_coverage, self.start).streams[-1]) + 1
-        return max((addresses[-1][1] for addresses, _ in self.coverage), default=0)
+            ids = decode_table(self.stored_coverage, self.start).list_streams().tolist()
+        else:
+            ids = [end - 1 for id_ranges, _ in self.coverage for _, end in id_ranges]
+        return max(map(get_address, ids), default=-1) + 1
 
     def decode_coverage(self) -> RangeTable:
         """Return `coverage` as a table."""

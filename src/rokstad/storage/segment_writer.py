@@ -3,7 +3,7 @@
 import itertools
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple
@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 from rokstad.arrays import IntArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
+from rokstad.protocol.streams import get_address
 from rokstad.storage.checksums import compute_file_checksums, write_document
 from rokstad.storage.coverage import Coverage, SensorRange, pack_coverage
 from rokstad.storage.errors import StorageError
@@ -61,9 +62,9 @@ def write_segment(directory: Path, plan: SegmentPlan, read_tile: TileSource, now
     """Write, sync and read back the files of a segment."""
     link, sensors, (start, end), coverage = plan
     sensor_ids = [sensor.sensor_id for sensor in sensors]
-    error_bounds = [sensor.error_bound for sensor in sensors]
-    if (address := max(coverage)) >= len(sensor_ids):
+    if (address := max(map(get_address, coverage))) >= len(sensor_ids):
         raise StorageError(f"the inventory has no sensor for {link=}, {address=}")
+    error_bounds = {key: sensors[get_address(key)].error_bound for key in coverage}
     name = create_segment_name(start, end)
     readings_path, rollups_path, index_path = list_segment_paths(directory, name)
     tile_checksums: dict[Tile, int] = {}
@@ -105,12 +106,12 @@ class _TableBuilder:
     """Builds the row groups of the tiles that begin at one address."""
 
     def __init__(
-        self, first_address: int, sensor_ids: Sequence[str], error_bounds: Sequence[float]
+        self, first_address: int, sensor_ids: Sequence[str], error_bounds: Mapping[int, float]
     ) -> None:
         self._error_bounds = error_bounds
         self._first_address = first_address
         self._dictionary = pa.array(
-            sensor_ids[first_address : first_address + TILE_ADDRESSES], pa.string()
+            sensor_ids[get_address(first_address) :][:TILE_ADDRESSES], pa.string()
         )
         self._rollup_columns: list[list[np.ndarray]] = []
 

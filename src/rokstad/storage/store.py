@@ -13,7 +13,15 @@ from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols
 from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import NO_EPOCH, Epoch
-from rokstad.protocol.records import Block, ChunkHeader, LinkSummary, LogChunk, Record, StateRecord
+from rokstad.protocol.records import (
+    Block,
+    ChunkHeader,
+    LinkSummary,
+    LogChunk,
+    Record,
+    StateRecord,
+    Stream,
+)
 from rokstad.storage.alarm_log_migration import list_segment_files, read_segment_files
 from rokstad.storage.archive import Archive
 from rokstad.storage.batches import BlockBatch, PackedRecord, compute_address_mask, pack_records
@@ -432,7 +440,7 @@ class Store:
                 entries.append(BlockEntry(link, record))
             elif isinstance(record, LogChunk):
                 entries.append(ChunkEntry(link, record))
-            else:
+            elif not isinstance(record, Stream):
                 metadata.append(record)
         if metadata:
             entries.append(MetadataEntry(link, NO_EPOCH, metadata))

@@ -144,8 +144,8 @@ class StoredLink:
         self.newest_second = max(self.newest_second, int(covered.ends.max()))
 
     def _add_batch(self, batch: BlockBatch) -> None:
-        if (headers := self._unmerged_headers.get(batch.hour)) is None:
-            headers = self._unmerged_headers[batch.hour] = CompressedRows(HEADER_BYTES)
+        if (headers := self._unmerged_headers.get(key := (batch.hour, batch.id_offset))) is None:
+            headers = self._unmerged_headers[key] = CompressedRows(HEADER_BYTES)
         headers.append_rows(batch.headers)
         if batch.end > self.newest_second:
             self.newest_second = batch.end
@@ -186,7 +186,7 @@ class StoredLink:
 
     def _clear_backlog(self) -> None:
         self.is_merge_due = False
-        self._unmerged_headers: dict[int, CompressedRows] = {}
+        self._unmerged_headers: dict[tuple[int, int], CompressedRows] = {}
         self._unmerged_tables: tuple[RangeTable, ...] = ()
         # The elements of a MessagePack array.
         self._unmerged_records = CompressedRows(1)
@@ -194,8 +194,8 @@ class StoredLink:
 
     def _list_unmerged_blocks(self) -> RangeTable:
         tables = list(self._unmerged_tables)
-        for hour, headers in self._unmerged_headers.items():
-            columns = BlockTable.from_headers(headers.decompress_rows()).columns[:3]
+        for (hour, id_offset), headers in self._unmerged_headers.items():
+            columns = BlockTable.from_headers(headers.decompress_rows(), b"", id_offset).columns[:3]
             tables.append(RangeTable.from_columns(*columns).clip_seconds(hour, hour + HOUR_SECONDS))
         return RangeTable.from_tables(tables)
 

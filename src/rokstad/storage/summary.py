@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from rokstad.protocol.ranges import add_range, add_ranges
 from rokstad.protocol.records import (
     Block,
+    Branch,
     ChunkHeader,
     Envelope,
     LinkSummary,
@@ -22,6 +23,7 @@ from rokstad.protocol.records import (
     SeriesStart,
     StateRecord,
     Stream,
+    TimeErrorRange,
 )
 from rokstad.storage.coverage import (
     HOUR_SECONDS,
@@ -90,10 +92,14 @@ def merge_records(summary: LinkSummary, records: Iterable[Record]) -> None:
         elif isinstance(record, LostRange):
             _merge_range(summary.lost, record.stream_id, max(record.start, horizon), record.end)
         elif isinstance(record, SeriesStart):
-            start = min(record.start, summary.series_starts.get(record.address, record.start))
-            summary.series_starts[record.address] = max(start, horizon)
-        elif isinstance(record, Stream):
-            summary.streams.setdefault(record.stream_id, record)
+            start = min(record.start, summary.series_starts.get(record.stream_id, record.start))
+            summary.series_starts[record.stream_id] = max(start, horizon)
+        elif isinstance(record, Branch):
+            branch = summary.branches.get(record.stream_id)
+            if branch is None or record.revision > branch.revision:
+                summary.branches[record.stream_id] = record
+        elif isinstance(record, TimeErrorRange):
+            _merge_time_error(summary, record, horizon)
         elif isinstance(record, RateRecord):
             rate = summary.rates.get(record.address)
             if rate is None or record.revision > rate.revision:
@@ -106,7 +112,7 @@ def merge_records(summary: LinkSummary, records: Iterable[Record]) -> None:
             merge_envelopes(summary, [record], horizon)
         elif isinstance(record, LogChunk):
             merge_chunks(summary, [record.header])
-        else:
+        elif not isinstance(record, Stream):
             _merge_state(summary, record)
             horizon = get_horizon(summary)
 
@@ -157,7 +163,8 @@ def copy_summary(summary: LinkSummary) -> LinkSummary:
         states=summary.states.copy(),
         newest=summary.newest.copy(),
         chunks=summary.chunks.copy(),
-        streams=summary.streams.copy(),
+        branches=summary.branches.copy(),
+        time_errors=summary.time_errors.copy(),
         envelopes=summary.envelopes.copy(),
     )
 
@@ -166,7 +173,8 @@ def list_metadata_records(summary: LinkSummary) -> list[Record]:
     """Return records that reproduce all of `summary` except `covered` and `chunks`."""
     return [
         *summary.states.values(),
-        *summary.streams.values(),
+        *summary.branches.values(),
+        *(each for ranges in summary.time_errors.values() for each in ranges),
         *summary.rates.values(),
         *summary.newest.values(),
         *list_envelopes(summary),
@@ -192,6 +200,20 @@ def _merge_ranges(coverage: Coverage, added: Coverage, horizon: int) -> None:
                 add_ranges(present, unexpired)
             else:
                 coverage[address] = unexpired.copy()
+
+
+def _merge_time_error(summary: LinkSummary, record: TimeErrorRange, horizon: int) -> None:
+    start, end = max(record.start, horizon), record.end
+    if start >= end:
+        return
+    others = []
+    for each in summary.time_errors.get(record.stream_id, ()):
+        if each.time_error == record.time_error and each.start <= end and start <= each.end:
+            start, end = min(start, each.start), max(end, each.end)
+        else:
+            others.append(each)
+    merged = replace(record, start=start, end=end)
+    summary.time_errors[record.stream_id] = tuple(sorted([*others, merged]))
 
 
 def _merge_state(summary: LinkSummary, record: StateRecord) -> None:
@@ -221,6 +243,15 @@ def _expire_seconds(summary: LinkSummary, horizon: int) -> None:
     for address, start in summary.series_starts.items():
         summary.series_starts[address] = max(start, horizon)
     summary.newest = {key: each for key, each in summary.newest.items() if each.second >= horizon}
+    summary.time_errors = {
+        key: tuple(sorted(unexpired))
+        for key, ranges in summary.time_errors.items()
+        if (
+            unexpired := [
+                replace(r, start=max(r.start, horizon)) for r in ranges if r.end > horizon
+            ]
+        )
+    }
     summary.chunks = {
         key: each for key, each in summary.chunks.items() if not each.is_expired(horizon)
     }

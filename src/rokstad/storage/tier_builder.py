@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from rokstad.arrays import IntArray
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
+from rokstad.protocol.streams import get_address
 from rokstad.steps import Steps
 from rokstad.storage import policy
 from rokstad.storage.aggregation import read_statistics
@@ -82,7 +83,7 @@ def write_tier_set(store: Store, directory: Path, plan: TierPlan, now: float) ->
     # Seconds that have expired are unreadable, and no query includes them.
     first_second = max(start, store.get_time_bounds(link)[0])
     coverage = unpack_coverage(*(source.coverage for source in sources))
-    if (address := max(coverage)) >= len(sensors):
+    if (address := max(map(get_address, coverage))) >= len(sensors):
         raise StorageError(f"the inventory has no sensor for {link=}, {address=}")
     first_day, day_count = np.datetime64(start // DAY_SECONDS, "D"), (end - start) // DAY_SECONDS
     tier_set = TierSet(
@@ -99,7 +100,7 @@ def write_tier_set(store: Store, directory: Path, plan: TierPlan, now: float) ->
     with TierSetWriter(directory, tier_set) as writer:
         for offset in range(0, len(addresses), batch_size):
             batch = addresses[offset : offset + batch_size]
-            members = [replace(sensors[address], address=address) for address in batch]
+            members = [replace(sensors[get_address(key)], address=key) for key in batch]
             included = [clip_ranges(coverage[address], first_second, end) for address in batch]
             statistics = yield from read_statistics(store, link, members, edges, included)
             tiers = _derive_tiers(members, (start, end), included, statistics)

@@ -192,7 +192,7 @@ class _SavedState:
             if isinstance(record, Block):
                 self._seconds[record.stream_id].update(range(record.start, record.end))
             elif isinstance(record, SeriesStart):
-                self._series_starts[record.address] = record.start
+                self._series_starts[record.stream_id] = record.start
             elif isinstance(record, RateRecord):
                 revision = max(record.revision, self._rate_revisions[record.address])
                 self._rate_revisions[record.address] = revision

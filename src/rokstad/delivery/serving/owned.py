@@ -118,7 +118,7 @@ class ServedLinks:
             case SensorsEdited() if event.link in self.links:
                 self.links[event.link].source.set_edited_sensors(event.sensors)
             case OwnershipStarted():
-                source = LinkSource(event.owned.summary, event.owned.sensors)
+                source = LinkSource(event.owned.summary, event.owned.sensors, event.owned.view)
                 self.links[event.link] = ServedLink(event.owned, source, LatestSamples(source))
             case OwnershipEnded():
                 self.links.pop(event.link, None)

@@ -16,6 +16,7 @@ from rokstad.delivery.serving.read_scheduler import ReadScheduler
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.errors import UnavailableError
 from rokstad.series.stored import SpanPlan, StoredSeries
+from rokstad.series.view import SeriesView
 
 # A plan takes time for each gap, so a read lets replication run at this interval.
 _PLANNING_SLICE_SECONDS = 0.005
@@ -49,7 +50,8 @@ class ReadHandlers:
         inventory = self._context.configuration.links
 
         def read_ends(link: str) -> list[int]:
-            summary = self._store.get_summary(link)
+            stored = self._store.get_summary(link)
+            summary = SeriesView(inventory[link], stored).select_summary(stored)
             return [StoredSeries(sensor, summary).get_stored_end() for sensor in inventory[link]]
 
         return {

@@ -108,7 +108,7 @@ class DriftWorker(LinkEvaluator):
                     covered = subtract_coverage(
                         covered, {key: [(end, MAX_SECOND)] for key in covered}
                     )
-                await asyncio.to_thread(monitor.load_history, self._context.store, covered)
+                await asyncio.to_thread(monitor.load_history, self.feed.store, covered)
                 self.monitor = monitor
         self._sensors = sensors
         if (position := get_replay_position(self.owned.summary)) is not None:
