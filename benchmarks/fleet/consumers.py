@@ -62,6 +62,7 @@ def follow_stream(
     client: Client,
     link: str | None = None,
     completion_timeout_seconds: float = _COMPLETION_TIMEOUT_SECONDS,
+    is_whole_cluster: bool = True,
 ) -> ConsumerResult:
     """Follow `link`, or the whole fleet. After a timeout, the other readings count as missing."""
     deadline = time.time() + workload.duration + completion_timeout_seconds
@@ -69,7 +70,9 @@ def follow_stream(
     checker = ReadingChecker(workload, indices)
     progress = [(time.time(), 0)]
     with contextlib.suppress(UnavailableError):
-        for batch in client.stream_readings(link=link):
+        for batch in client.stream_readings(
+            link=link if link or is_whole_cluster else [*workload.links]
+        ):
             now = time.time()
             if batch.readings.num_rows:
                 checker.check_readings(batch.readings, now)

@@ -1,0 +1,1 @@
+"""The fleet on separate machines. See docs/fleet.md."""
