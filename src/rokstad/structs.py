@@ -40,6 +40,7 @@ _SCALAR_TYPES = {bool: types.boolean, int: types.int64, float: types.float64}
 _C_TYPES = {bool: ctypes.c_bool, int: ctypes.c_int64, float: ctypes.c_double}
 # The words of Numba's array representation, besides the shape and the strides.
 _ARRAY_WORDS = 5
+_OVERLOAD_OPTIONS = {"jit_options": INLINE_OPTIONS, "strict": False}
 _interpreted_methods: set[object] = set()
 
 
@@ -88,6 +89,22 @@ def compiled_struct(cls: _Class) -> _Class:
     return cast(_Class, struct)
 
 
+def compiled_tuple(cls: _Class) -> _Class:
+    """Let kernels call the public methods of the named tuple `cls`."""
+
+    def register_method(name: str, function: Callable[..., object]) -> None:
+        @functools.wraps(function)
+        def select_function(tuple_type: Any, *_: object, **_keywords: object) -> object:
+            return function if tuple_type.instance_class is cls else None
+
+        extending.overload_method(types.BaseNamedTuple, name, **_OVERLOAD_OPTIONS)(select_function)
+
+    for name, function in inspect.getmembers(cls, inspect.isfunction):
+        if not name.startswith("_"):
+            register_method(name, function)
+    return cls
+
+
 def _get_type(annotation: Any) -> types.Type:
     """Return Numba's type for the annotation of a field or a result."""
     origin, arguments = typing.get_origin(annotation), typing.get_args(annotation)
@@ -107,9 +124,10 @@ def _get_type(annotation: Any) -> types.Type:
 
 
 def _register_member(type_class: type[StructType], name: str, member: Any) -> None:
-    options = {"jit_options": INLINE_OPTIONS, "strict": False}
     if isinstance(member, property):
-        extending.overload_attribute(type_class, name, **options)(lambda _self: member.fget)
+        extending.overload_attribute(type_class, name, **_OVERLOAD_OPTIONS)(
+            lambda _self: member.fget
+        )
     elif not inspect.isfunction(function := getattr(member, "py_func", member)):
         return
     elif function is not member or function in _interpreted_methods:
@@ -118,7 +136,7 @@ def _register_member(type_class: type[StructType], name: str, member: Any) -> No
         )
     else:
         select_function = functools.wraps(function)(lambda *_, **_keywords: function)
-        extending.overload_method(type_class, name, **options)(select_function)
+        extending.overload_method(type_class, name, **_OVERLOAD_OPTIONS)(select_function)
 
 
 def _create_struct(cls: Any, *_arguments: object, **_keywords: object) -> object:

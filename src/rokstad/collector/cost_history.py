@@ -5,9 +5,11 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from rokstad.arrays import shared_function
 from rokstad.collector import tuning
 from rokstad.protocol.beacon import BIAS_GROUP_BITS
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.structs import compiled_struct
 
 # The bits of a body that do not grow with its length.
 _BODY_HEADER_BITS = 8
@@ -45,10 +47,14 @@ class Forecast(NamedTuple):
     estimation_error: float
 
 
+@compiled_struct
 class Average:
     """A running mean and mean absolute deviation. The initial mean counts as `weight` samples."""
 
-    __slots__ = ("_min_gain", "deviation", "mean", "weight")
+    mean: float
+    deviation: float
+    weight: float
+    _min_gain: float
 
     def __init__(self, mean: float, deviation: float, weight: float, min_gain: float) -> None:
         self.mean, self.deviation, self.weight, self._min_gain = mean, deviation, weight, min_gain
@@ -68,33 +74,50 @@ class Average:
         self.add_sample(self.mean + (total - count * self.mean) / math.sqrt(count), weight)
 
 
+@shared_function
 def _clip_error(error: float, deviation: float) -> float:
     limit = _CLIP_DEVIATIONS * deviation + 1
     return error if -limit < error < limit else math.copysign(limit, error)
 
 
+@compiled_struct
 class KindCosts:
     """What the sensors of one kind share. Together they show a change long before each one does."""
 
+    block_length: int
+    sensor_count: int
+    bias_group: int
+    # The `bias` that the sensors of `bias_group` were last told. Group 0 is told none.
+    announced_bias: int
+    bias: float
+    bias_variance: float
+    deviation: float
+    covariance: float
+    activity_variance: float
+    retry_bits: float
+    body: Average
+    # A granted block's code length minus the entropy from which it was sized, and minus its
+    # activity.
+    grant_error: Average
+    activity_error: Average
+    # Extra margin in spreads, which keeps failures at their intended share.
+    grant_caution: float
+    periodic_caution: float
+    # The share of the recent syndromes that needed a retry.
+    failure_share: float
+    # The share of the recent blocks whose model had settled, or that will never have one.
+    settled_share: float
+    # The share of the recent increments that sufficed, and the extra bits of a first one.
+    increment_success: float
+    increment_step: float
+
     def __init__(self, block_length: int, bias_group: int = 0) -> None:
-        self.block_length, self.sensor_count, self.bias_group = block_length, 0, bias_group
-        # The `bias` that the sensors of `bias_group` were last told. Group 0 is told none.
-        self.announced_bias, self.bias_variance = 0, 0.0
+        self.block_length, self.bias_group = block_length, bias_group
         self.deviation = NATURAL_DEVIATION * math.sqrt(block_length)
         self.body = Average(_INITIAL_BITS_PER_SYMBOL, 0.4, 0.0, 0.2)
-        # A granted block's code length minus the entropy from which it was sized, and minus its
-        # activity.
         self.grant_error = Average(0.0, 1.5 * self.deviation, 8.0, 0.08)
         self.activity_error = Average(2 * self.deviation, 2 * self.deviation, 2.0, 0.08)
-        self.bias = self.covariance = self.activity_variance = self.retry_bits = 0.0
-        # Extra margin in spreads, which keeps failures at their intended share.
-        self.grant_caution, self.periodic_caution = 1.0, 0.0
-        # The share of the recent syndromes that needed a retry.
-        self.failure_share = 0.0
-        # The share of the recent blocks whose model had settled, or that will never have one.
-        self.settled_share = 0.0
-        # The share of the recent increments that sufficed, and the extra bits of a first one.
-        self.increment_success, self.increment_step = 0.75, 2.0
+        self.grant_caution, self.increment_success, self.increment_step = 1.0, 0.75, 2.0
 
     @property
     def is_failing(self) -> bool:
@@ -102,28 +125,45 @@ class KindCosts:
         return self.failure_share > _MODEL_FAILURE_SHARE
 
 
+@compiled_struct
 class SensorCosts:
     """A sensor's code length under the model, in bits per block, as a line over its activity.
 
     `body` is in bits per symbol of the self-contained code.
     """
 
+    kind: KindCosts
+    body: Average
+    # A slow sensor's body lists its samples, whose last `magnitude` decides its size.
+    interval_seconds: int
+    magnitude: int
+    # All blocks with a sample, and the end of the newest.
+    decoded_count: int
+    decoded_end: int
+    # The blocks to which the line is fitted.
+    block_count: int
+    mean_cost: float
+    mean_activity: float
+    last_activity: int
+    # By how much the sensor's blocks cost more than their entropy under the model.
+    excess_bits: float
+    # The probability that the next block has a spike or step, which takes several increments.
+    jump_probability: float
+    # Whether the last block took several retries.
+    is_erratic: bool
+    # Whether the last block had a raw float64, which no search can find.
+    has_raw_symbols: bool
+    _was_outlier: bool
+    _body_excess: Average
+    _deviation: float
+    _covariance: float
+    _activity_variance: float
+    _retry_bits: float
+
     def __init__(self, kind: KindCosts, interval_seconds: int = 1) -> None:
-        # A slow sensor's body lists its samples, whose last `magnitude` decides its size.
         self.interval_seconds, self.magnitude = interval_seconds, _INITIAL_MAGNITUDE
-        self.kind, self.body = kind, Average(0.0, 0.25, 0.0, 0.3)
-        self.block_count, self.mean_cost, self.mean_activity, self.last_activity = 0, 0.0, 0.0, 0
-        # By how much the sensor's blocks cost more than their entropy under the model.
-        self.excess_bits = 0.0
-        # The probability that the next block has a spike or step, which takes several increments.
-        self.jump_probability = 0.0
-        # Whether the last block took several retries.
-        self.is_erratic = False
-        # Whether the last block had a raw float64, which no search can find.
-        self.has_raw_symbols = False
-        self._body_excess = Average(0.0, 0.25, 0.0, 0.2)
-        self._deviation, self._was_outlier = kind.deviation, False
-        self._covariance = self._activity_variance = self._retry_bits = 0.0
+        self.kind, self._deviation, self.decoded_end = kind, kind.deviation, -(1 << 62)
+        self.body, self._body_excess = Average(0.0, 0.25, 0.0, 0.3), Average(0.0, 0.25, 0.0, 0.2)
         kind.sensor_count += 1
 
     def record_body_size(self, body_size: int, sample_count: int, activity: int) -> None:
@@ -213,9 +253,13 @@ class SensorCosts:
         covariance = (self._covariance + self.kind.covariance) / 2 + prior
         return covariance / self.get_activity_variance()
 
+    @property
+    def _knows_body(self) -> bool:
+        return self.body.weight >= 0.5
+
     def get_body(self) -> Average:
         """Return the best estimate of the bits per symbol of the self-contained code."""
-        return self.body if self.body.weight >= 0.5 else self.kind.body
+        return self.body if self._knows_body else self.kind.body
 
     def estimate_mean_body_bits(self) -> float:
         """Return the expected size of the self-contained code of a block of the mean activity."""
@@ -224,7 +268,7 @@ class SensorCosts:
 
     def estimate_body_bits(self, length: int) -> float:
         """Return the expected size of the self-contained code of `length` samples."""
-        if self.get_body() is not self.body:
+        if not self._knows_body:
             return _BODY_HEADER_BITS + length * self.kind.body.mean
         # The last body may be 16 blocks old, but every block tells its activity.
         activity = (2 * self.last_activity + self.mean_activity) / 3 / self.kind.block_length

@@ -34,15 +34,6 @@ def has_markers(symbols: IntArray) -> bool:
     return is_found
 
 
-@allocation_free_kernel
-def has_raw_symbols(symbols: IntArray) -> bool:
-    """Return whether a block has a symbol of a greater magnitude than MISSING."""
-    is_found = False
-    for symbol in symbols:
-        is_found |= (symbol < -MISSING) | (symbol > MISSING)
-    return is_found
-
-
 def _is_critical(symbol: int, limits: Limits) -> bool:
     low, high = limits
     is_beyond = (low is not None and symbol <= low) or (high is not None and symbol >= high)

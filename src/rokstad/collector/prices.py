@@ -7,6 +7,7 @@ from rokstad.collector.cost_history import SensorCosts
 from rokstad.collector.sizing import Demand, get_packet_size
 from rokstad.protocol.bodies import count_list_bits
 from rokstad.protocol.link import RadioBudget
+from rokstad.structs import compiled_struct, interpreted_method
 
 # The size of a beacon that carries nothing.
 _BEACON_BITS = 50.0
@@ -16,8 +17,17 @@ _JUMP_RETRIES = 9
 _AMPLE_SHARE = 0.2
 
 
+@compiled_struct
 class Prices:
     """An airtime price is what a reserved but unused bit costs, relative to a transmitted one."""
+
+    retry_bits: float
+    retry_framing_bits: float
+    jump_bits: float
+    command_bits: float
+    max_standing_size: int
+    _ample_bits: float
+    _block_length: int
 
     def __init__(self, budget: RadioBudget, sensor_count: int, block_length: int) -> None:
         self._block_length = block_length
@@ -35,7 +45,7 @@ class Prices:
         )
 
     def choose_max_size(
-        self, use: Demand, tag_bits: int, airtime_price: float, overflow_bits: float | None = None
+        self, use: Demand, tag_bits: int, airtime_price: float, overflow_bits: float = 0.0
     ) -> int:
         """Return the size to reserve for a packet whose bits after the tag follow `use`."""
         bit_count = use.get_best_bits((overflow_bits or self.retry_framing_bits) / airtime_price)
@@ -45,6 +55,10 @@ class Prices:
     def get_message_use(self, costs: SensorCosts, length: int) -> Demand:
         """Return the law of the bits after the tag that a self-contained block needs."""
         if length <= costs.interval_seconds > 1:
-            return Demand(count_list_bits(length, costs.magnitude) + 4, 0.25)
+            return Demand(self._count_list_bits(length, costs.magnitude) + 4.0, 0.25)
         deviation_bits = costs.get_body().deviation * math.sqrt(length * self._block_length)
         return Demand(costs.estimate_body_bits(length) + 4, 0.7 * deviation_bits + 1)
+
+    @interpreted_method
+    def _count_list_bits(self, length: int, magnitude: int) -> int:
+        return count_list_bits(length, magnitude)

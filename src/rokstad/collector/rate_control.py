@@ -1,19 +1,19 @@
 """The rate controller: it learns what blocks cost, and decides how each one is coded."""
 
+import math
 from collections.abc import Sequence
 from statistics import median_high
 
 import numpy as np
+from msgspec.structs import astuple
 
-from rokstad.codec.activity import measure_activity
-from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
-from rokstad.codec.self_contained import encode_block
+from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
 from rokstad.collector import events, tuning
 from rokstad.collector.cost_history import create_costs
-from rokstad.collector.coverage import Series, has_markers, has_raw_symbols
+from rokstad.collector.cost_learning import CostLearner
+from rokstad.collector.coverage import Series, has_markers
 from rokstad.collector.events import BlockId
 from rokstad.collector.grants import FrameContext, GrantPlanner
-from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.prices import Prices
 from rokstad.collector.rate_review import Choice, RateReviewer
 from rokstad.collector.rate_table import RateState, RateTable
@@ -28,10 +28,6 @@ from rokstad.protocol.records import RateRecord
 from rokstad.protocol.reports import RateReport
 from rokstad.protocol.schedule import BlockGrid
 
-# One syndrome block in this many is also coded self-contained, to compare the modes.
-_COMPARISON_PERIOD = 16
-# A syndrome clearly wins below this share of the self-contained body.
-_MISSED_SAVING_SHARE = 0.5
 # After this many standing grants without a verified block, the sensor's rate is in doubt.
 _MAX_UNVERIFIED_SLOTS = 4
 # A device that has no standing grant after this many reviews is admitted without one.
@@ -42,8 +38,6 @@ _MIN_SYNDROME_SECONDS = 4
 _MIN_LIMITS_BYTES = 28
 # The lowest price of a standing grant's unused airtime.
 _MIN_STANDING_PRICE = 0.01
-# A sensor that has no model after this many blocks is not waiting for one.
-_WARM_UP_BLOCKS = 4
 
 
 class RateController:
@@ -63,10 +57,9 @@ class RateController:
         is_inherited = [entry.active.coding is not None for entry in table.entries]
         self._reviewer = RateReviewer(risk, self._costs, prices, layout, is_inherited)
         self._planner = GrantPlanner(self._costs, side_information, risk, prices)
+        self._learner = CostLearner(self._costs, self._reviewer)
         self._unverified_counts = [0] * len(series)
-        self._block_counts = [0] * len(series)
         self._review_counts = [0] * len(series)
-        self._learned_ends = [second - (1 << 40)] * len(series)
         # None until the alarms have stated them. Until then, every sensor keeps its own.
         self._limits: Sequence[Limits] | None = None
         self._records: list[RateRecord] = []
@@ -154,9 +147,9 @@ class RateController:
             self._review_counts[address] += 1
             if not is_installed and entry.active.coding:
                 self._propose_rate(address, (None, None))
-            elif is_installed and self._block_counts[address]:
+            elif is_installed and self._costs[address].decoded_count:
                 # A rate that needs no forecast can be chosen however far behind the sensor is.
-                is_current = self._learned_ends[address] >= end - 2 * length
+                is_current = self._costs[address].decoded_end >= end - 2 * length
                 is_useful = is_current and not is_congested
                 if is_useful or not self._side_information.has_model(address):
                     self._review_rate(BlockId(end, address, end - length), price)
@@ -269,68 +262,35 @@ class RateController:
             self._propose_rate(block.address, choice)
 
     def _learn_block(self, event: events.BlockDecoded) -> None:
-        block, fit, samples = event.block, event.fit, event.symbols
-        address, length = block.address, self._grid.block_length
-        costs, forecast = self._costs[address], self._planner.take_forecast(block)
+        block, fit, transfer, samples = event.block, event.fit, event.transfer, event.symbols
+        address, planner = block.address, self._planner
+        forecast = planner.take_forecast(block)
         if has_markers(samples):
             # A device that has stopped sampling waits for its acknowledgement.
             self._update_setup(address, is_admission_due=samples.item(-1) == ABSENT)
             samples = samples[~np.isin(samples, (ABSENT, OVERWRITTEN))]
         if not len(samples):
             return
-        activity, count = measure_activity(samples), len(samples) / length
-        self._block_counts[address] += 1
-        if costs.interval_seconds > 1 and len(values := samples[samples != MISSING]):
-            costs.magnitude = int(np.abs(values).max())
-        if event.body_size is not None:
-            costs.has_raw_symbols = has_raw_symbols(samples)
-            costs.record_body_size(event.body_size, len(samples), activity)
-        elif (
-            (self._block_counts[address] + address) % _COMPARISON_PERIOD == 0
-            or event.transfer.retry_count > 1
-            or costs.body.weight < 1
-        ):
-            costs.record_body_size(len(encode_block(samples)), len(samples), activity)
-        self._record_transfer(address, event.transfer)
-        is_whole = len(samples) == len(event.symbols)
-        if block.end > self._learned_ends[address]:
-            self._learned_ends[address] = block.end
-            was_erratic, costs.is_erratic = costs.is_erratic, event.transfer.retry_count > 1
-            if not (fit and fit.is_settled) or (was_erratic and costs.is_erratic):
-                costs.restart_line(round(activity / count))
-            elif is_whole and count > 0.5:
-                costs.record_cost(fit.cost_bits / count, round(activity / count))
-        if fit:
-            costs.jump_probability = min(fit.jump_probability * length, 1.0)
-            if event.transfer.abandoned_bits:
-                self._planner.record_abandonment(event.transfer.abandoned_bits, fit.cost_bits)
-            if fit.cost_bits < _MISSED_SAVING_SHARE * 8 * ((event.body_size or 0) - HEADER_BYTES):
-                costs.fade_retries(0.3)  # The model predicted this self-contained block well.
-            if forecast is not None and is_whole:
-                costs.record_grant(fit.cost_bits, forecast, activity, count)
-        if is_whole:
-            is_settled = fit.is_settled if fit else self._block_counts[address] > _WARM_UP_BLOCKS
-            # A model that is already good gains less from short blocks than their packets cost.
-            is_settled |= fit is not None and fit.cost_bits < tuning.LONG_BLOCK_BITS * len(samples)
-            costs.kind.settled_share += (is_settled - costs.kind.settled_share) / 4
-
-    def _record_transfer(self, address: int, transfer: events.Transfer) -> None:
-        costs, has_failed = self._costs[address], transfer.retry_count > 0
-        # Increments that are no longer tried regain their chance.
-        costs.kind.increment_success += max(0.7 - costs.kind.increment_success, 0.0) / 200
-        if has_failed and not transfer.abandoned_bits:
-            self._planner.record_increment(address, transfer.retry_count, has_failed=False)
-        if not transfer.is_syndrome:
-            if transfer.rate and transfer.is_truncated:
-                self._reviewer.hasten_review(address)
-            costs.fade_retries(0.01)
-            costs.kind.failure_share *= 1 - 1 / (20 + costs.kind.sensor_count)
-            return
-        costs.kind.failure_share += (has_failed - costs.kind.failure_share) / 40
-        if transfer.rate or transfer.abandoned_bits:
-            self._reviewer.record_outcome(address, transfer.retry_count, transfer.retry_bits)
-        elif not transfer.is_truncated:
-            self._planner.record_outcome(address, has_failed=has_failed)
+        is_standing, is_whole = transfer.rate is not None, len(samples) == len(event.symbols)
+        is_periodic = is_standing or (transfer.is_syndrome and transfer.abandoned_bits > 0)
+        self._learner.learn_transfer(
+            address, is_periodic, transfer.is_syndrome, transfer.is_truncated,
+            transfer.retry_count, transfer.retry_bits,
+        )  # fmt: skip
+        activity = self._learner.learn_samples(
+            address, block.end, samples, is_whole, transfer.retry_count,
+            -1 if event.body_size is None else event.body_size,
+            *(astuple(fit) if fit else (math.nan, False, 0.0)),
+        )  # fmt: skip
+        if transfer.retry_count and not transfer.abandoned_bits:
+            planner.record_increment(address, transfer.retry_count, has_failed=False)
+        if transfer.is_syndrome and not (is_periodic or transfer.is_truncated):
+            planner.record_outcome(address, has_failed=transfer.retry_count > 0)
+        if fit and transfer.abandoned_bits:
+            planner.record_abandonment(transfer.abandoned_bits, fit.cost_bits)
+        if fit and forecast is not None and is_whole:
+            count = len(samples) / self._grid.block_length
+            self._costs[address].record_grant(fit.cost_bits, forecast, activity, count)
 
 
 def _find_stalled_starts(series: Sequence[Series], block_length: int) -> dict[int, int]:

@@ -1,21 +1,28 @@
 """Chooses a sensor's coding and standing grant from forecasts and from what its blocks cost."""
 
 import math
-from dataclasses import dataclass
-from operator import itemgetter
+from typing import NamedTuple
 
-import msgspec
+import numpy as np
+from msgspec.structs import astuple
 
-from rokstad.arrays import FloatArray
-from rokstad.codec.hash_tree import WEIGHT_UNIT
+from rokstad.arrays import FloatArray, FloatMatrix, allocation_free_kernel, shared_function
+from rokstad.codec.hash_tree import SCALED_PROFILE_COUNT, WEIGHT_UNIT
 from rokstad.collector import tuning
 from rokstad.collector.cost_history import SensorCosts
 from rokstad.collector.prices import Prices
 from rokstad.collector.risk import RiskBudget
-from rokstad.collector.sizing import Demand, compute_penalties, create_demand, get_packet_size
+from rokstad.collector.sizing import (
+    Demand,
+    create_demand,
+    fill_penalties,
+    get_packet_size,
+    get_profile_shares,
+)
 from rokstad.collector.standing_grants import StandingLayout
 from rokstad.protocol.rates import Coding, Mode, Rate, StandingGrant
 from rokstad.protocol.uplink import count_syndrome_bits
+from rokstad.structs import compiled_struct, interpreted_method
 
 # A rate is next reviewed when its loss, plus this many bits per block, has paid for a command.
 _LOSS_MARGIN_BITS = 0.5
@@ -48,27 +55,67 @@ _OVERFLOW_RETRY_SHARE = 0.5
 Choice = tuple[Coding | None, StandingGrant | None]
 
 
-class _CostModel(msgspec.Struct, frozen=True, gc=False):
-    """The code length at the sensor's mean activity, its slope, and each profile's penalty."""
+_SELF_CONTAINED, _SYNDROME = Mode.SELF_CONTAINED.value, Mode.SYNDROME.value
+_NO_ENTROPIES = np.empty(0)
+
+shared_function(count_syndrome_bits)
+
+
+class _Coding(NamedTuple):
+    """The fields of a `Coding`, which are all zero for none."""
+
+    mode: int
+    size: int
+    tag_bits: int
+    profile: int
+    activity_weight: int
+    activity_offset: int
+
+
+class _Grant(NamedTuple):
+    """The fields of a `StandingGrant`, which are all zero for none."""
+
+    start_ms: int
+    size: int
+    bias_group: int
+
+
+class _CostModel(NamedTuple):
+    """The code length at the sensor's mean activity, or NaN without a forecast, and its slope."""
 
     cost_bits: float
     slope: float
-    penalties: FloatArray
 
 
-@dataclass(slots=True)
+@compiled_struct
 class _Review:
     """`regret_bits` is what a sensor's rate has lost against the best one."""
 
     trusted_blocks: int
-    unreviewed_blocks: int = 0
-    regret_bits: float = 0.0
-    loss_bits: float = 0.0
-    skipped_blocks: int = 0
+    unreviewed_blocks: int
+    skipped_blocks: int
+    regret_bits: float
+    loss_bits: float
+
+    def __init__(self, trusted_blocks: int) -> None:
+        self.trusted_blocks = trusted_blocks
 
 
+@compiled_struct
 class RateReviewer:
     """The rate decisions of one link. `is_inherited` marks the rates of an earlier owner."""
+
+    _risk: RiskBudget
+    _prices: Prices
+    # Both are by address.
+    _costs: list[SensorCosts]
+    _reviews: list[_Review]
+    _length: int
+    _max_size: int
+    _bytes_per_second: int
+    # The arguments of `fill_penalties`, for the sensor under review.
+    _profile_shares: FloatMatrix
+    _penalties: FloatMatrix
 
     def __init__(
         self,
@@ -79,8 +126,11 @@ class RateReviewer:
         is_inherited: list[bool],
     ) -> None:
         self._risk, self._costs, self._prices, self._layout = risk, costs, prices, layout
-        self._length = costs[0].kind.block_length
+        self._length, self._max_size = costs[0].kind.block_length, layout.airtime.max_size
+        self._bytes_per_second = layout.airtime.budget.bytes_per_second
         self._reviews = [_Review(_TRUSTED_BLOCKS * each) for each in is_inherited]
+        self._profile_shares = get_profile_shares(self._length)
+        self._penalties = np.zeros((2, SCALED_PROFILE_COUNT))
 
     def record_outcome(self, address: int, retry_count: int, retry_bits: int) -> None:
         """Note the increments and fallback packets that the syndrome of a standing grant needed."""
@@ -93,6 +143,7 @@ class RateReviewer:
             self._reviews[address].trusted_blocks -= 1
             self._reviews[address].skipped_blocks -= _BLOCKS_PER_FAILURE
 
+    @allocation_free_kernel
     def is_review_due(self, address: int) -> bool:
         """Count a block, and return whether its rate is worth a review's CPU."""
         review, costs = self._reviews[address], self._costs[address]
@@ -111,40 +162,65 @@ class RateReviewer:
     def review_rate(
         self, address: int, rate: Rate, entropies: FloatArray | None, airtime_price: float
     ) -> Choice | None:
-        """Return a better choice if that of `rate` has cost more than a command would."""
-        costs, review, current = self._costs[address], self._reviews[address], rate.coding
-        cost_model = None if entropies is None else self._create_cost_model(costs, entropies)
+        """Return a better choice if that of `rate` has cost more than a command would.
+
+        It overwrites `entropies`, the forecast of the sensor's next block.
+        """
+        is_changed, coding, grant = self._choose_rate(
+            address,
+            (rate.coding.mode.value, *astuple(rate.coding)[1:]) if rate.coding else (0,) * 6,
+            astuple(rate.grant) if rate.grant else (0,) * 3,
+            _NO_ENTROPIES if entropies is None else entropies,
+            airtime_price,
+        )
+        if not (is_changed and grant[1]):
+            return (None, None) if is_changed else None
+        return Coding(Mode(coding[0]), *coding[1:]), StandingGrant(*grant)
+
+    @allocation_free_kernel
+    def _choose_rate(
+        self, address: int, coding_fields: tuple[int, ...], grant_fields: tuple[int, ...],
+        entropies: FloatArray, airtime_price: float,
+    ) -> tuple[bool, tuple[int, ...], tuple[int, ...]]:  # fmt: skip
+        """Return whether to change the rate, and the fields of the best coding and grant."""
+        costs, review = self._costs[address], self._reviews[address]
+        current, current_grant = _Coding(*coding_fields), _Grant(*grant_fields)
+        cost_model = _CostModel(math.nan, 0.0)
+        if len(entropies):
+            cost_model = self._create_cost_model(costs, entropies)
         best, best_cost = self._find_best_coding(costs, cost_model)
         use, tag_bits = self._get_use(costs, best), best.tag_bits
-        grant, grant_cost = self._find_best_grant(address, use, tag_bits, rate.grant, airtime_price)
+        grant, grant_cost = self._find_best_grant(
+            address, use, tag_bits, current_grant, airtime_price
+        )
         earlier_blocks, review.unreviewed_blocks = review.unreviewed_blocks - 1, 0
-        if current is None:
-            return (best, grant) if grant else None
+        if not current.tag_bits:
+            return grant.size > 0, best[:], grant[:]
         # A short tag spends risk that longer tags elsewhere must save.
         shortfall_bits = self._risk.get_required_bits(current.mode) - current.tag_bits
         loss_bits = self._estimate_cost(costs, current, cost_model) - best_cost
         loss_bits += (
-            self._estimate_grant_cost(use, tag_bits, rate.grant, airtime_price) - grant_cost
+            self._estimate_grant_cost(use, tag_bits, current_grant, airtime_price) - grant_cost
         )
-        loss_bits += max(2**shortfall_bits - 1, 0.0) - tuning.IGNORED_LOSS * costs.get_deviation()
+        loss_bits += max(2.0**shortfall_bits - 1, 0.0) - tuning.IGNORED_LOSS * costs.get_deviation()
         earlier_bits = earlier_blocks * min(loss_bits, max(review.loss_bits, _ADEQUATE_LOSS_BITS))
         review.regret_bits = max(review.regret_bits + earlier_bits + loss_bits, 0.0)
         review.loss_bits = loss_bits
         remaining_bits = self._prices.command_bits - review.regret_bits
         due_blocks = remaining_bits / (max(loss_bits, 0.0) + _LOSS_MARGIN_BITS)
         review.skipped_blocks = min(int(due_blocks), _MAX_SKIPPED_BLOCKS)
-        if (best, grant) == (current, rate.grant) or loss_bits < remaining_bits:
-            return None
-        review.regret_bits = 0.0
-        return best if grant else None, grant
+        is_changed = loss_bits >= remaining_bits and (best != current or grant != current_grant)
+        if is_changed:
+            review.regret_bits = 0.0
+        return is_changed, best[:], grant[:]
 
-    def _get_use(self, costs: SensorCosts, coding: Coding) -> Demand:
+    def _get_use(self, costs: SensorCosts, coding: _Coding) -> Demand:
         """Return the law of the bits after the tag that a standing grant must hold."""
-        if coding.mode == Mode.SELF_CONTAINED:
+        if coding.mode == _SELF_CONTAINED:
             use = self._prices.get_message_use(costs, self._length)
             # A message that no packet holds needs fragments with any grant.
-            max_bits = count_syndrome_bits(self._layout.airtime.max_size, coding.tag_bits)
-            return use if use.median_bits < max_bits else Demand(max_bits - 8, 1.0)
+            max_bits = count_syndrome_bits(self._max_size, coding.tag_bits)
+            return use if use.median_bits < max_bits else Demand(max_bits - 8.0, 1.0)
         slope, kind = coding.activity_weight / WEIGHT_UNIT, costs.kind
         variance = slope**2 * costs.get_activity_variance() + kind.bias_variance
         spread = math.hypot(0.55 * math.sqrt(variance), tuning.MIN_STANDING_SPREAD_BITS)
@@ -152,10 +228,10 @@ class RateReviewer:
         return Demand(bit_count - tuning.TOLERATED_CUT_BITS, spread)
 
     def _estimate_grant_cost(
-        self, use: Demand, tag_bits: int, grant: StandingGrant | None, airtime_price: float
+        self, use: Demand, tag_bits: int, grant: _Grant, airtime_price: float
     ) -> float:
         """Return the bits per block that unused airtime and overflows cost, or single grants."""
-        if grant is None:
+        if not grant.size:
             return self._prices.retry_framing_bits
         bit_count = count_syndrome_bits(grant.size, tag_bits)
         retry_bits = _OVERFLOW_RETRY_SHARE * self._prices.retry_bits
@@ -163,33 +239,43 @@ class RateReviewer:
         return airtime_price * unused_bits + use.estimate_retry_cost(bit_count, retry_bits)
 
     def _find_best_grant(
-        self, address: int, use: Demand, tag_bits: int, current: StandingGrant | None,
-        airtime_price: float,
-    ) -> tuple[StandingGrant | None, float]:  # fmt: skip
-        costs, layout = self._costs[address], self._layout
-        retry_bits = _OVERFLOW_RETRY_SHARE * self._prices.retry_bits
+        self, address: int, use: Demand, tag_bits: int, current: _Grant, airtime_price: float
+    ) -> tuple[_Grant, float]:
+        """Return the cheapest of no grant, the `current` one and a free cell, and its cost."""
+        best, retry_bits = _Grant(0, 0, 0), _OVERFLOW_RETRY_SHARE * self._prices.retry_bits
+        best_cost = self._estimate_grant_cost(use, tag_bits, best, airtime_price)
+        is_kept = current.size >= get_packet_size(0.0, tag_bits)
+        cost = self._estimate_grant_cost(use, tag_bits, current, airtime_price)
+        if is_kept and cost < best_cost:
+            best, best_cost = current, cost
         size = self._prices.choose_max_size(use, tag_bits, airtime_price, retry_bits)
-        min_size = get_packet_size(use.median_bits, tag_bits)
-        extra_bits: dict[StandingGrant | None, float] = {None: 0.0}
-        if current and current.size >= get_packet_size(0, tag_bits):
-            extra_bits[current] = 0.0
-        if cell := layout.find_cell(address, min(size, self._prices.max_standing_size), min_size):
-            grant, move_bits = StandingGrant(*cell, costs.kind.bias_group), 0.0
-            if current:
-                # Moving towards the end of the second closes a gap that nothing else could use.
-                shift_ms = layout.get_end_ms(grant) - layout.get_end_ms(current)
-                shift_size = shift_ms * layout.airtime.budget.bytes_per_second / 1000
-                move_bits = _MOVE_BITS - 8 * airtime_price * min(max(shift_size, -size / 4), size)
-            extra_bits.setdefault(grant, move_bits)
-        options = [
-            (each, bit_count + self._estimate_grant_cost(use, tag_bits, each, airtime_price))
-            for each, bit_count in extra_bits.items()
-        ]
-        return min(options, key=itemgetter(1))
+        start_ms, cell_size, shift_ms = self._find_cell(
+            address, min(size, self._prices.max_standing_size),
+            get_packet_size(use.median_bits, tag_bits), current.start_ms, current.size,
+        )  # fmt: skip
+        grant = _Grant(start_ms, cell_size, self._costs[address].kind.bias_group)
+        if not cell_size or (is_kept and grant == current):
+            return best, best_cost
+        cost = self._estimate_grant_cost(use, tag_bits, grant, airtime_price)
+        if current.size:
+            # Moving towards the end of the second closes a gap that nothing else could use.
+            shift_size = shift_ms * self._bytes_per_second / 1000
+            cost += _MOVE_BITS - 8 * airtime_price * min(max(shift_size, -size / 4), size)
+        return (grant, cost) if cost < best_cost else (best, best_cost)
+
+    @interpreted_method
+    def _find_cell(
+        self, address: int, size: int, min_size: int, current_start_ms: int, current_size: int
+    ) -> tuple[int, int, int]:
+        """Return a free cell's start and size, or zeros, and how much later than now it ends."""
+        layout = self._layout
+        start_ms, size = layout.find_cell(address, size, min_size) or (0, 0)
+        shift_ms = layout.get_width_ms(size) - layout.get_width_ms(current_size)
+        return start_ms, size, start_ms - current_start_ms + shift_ms
 
     def _create_cost_model(self, costs: SensorCosts, entropies: FloatArray) -> _CostModel:
-        forecast = float(entropies.sum())
-        slope = costs.get_slope()
+        """Return the sensor's cost model, and set `_penalties` for it."""
+        forecast, slope = float(entropies.sum()), costs.get_slope()
         # The forecast is for the present, and the sensor's last activity stands for that.
         change_bits = slope * (costs.last_activity - costs.mean_activity)
         excess = costs.mean_cost + costs.kind.bias + change_bits - forecast
@@ -199,9 +285,12 @@ class RateReviewer:
         costs.excess_bits += 0.4 * (excess - costs.excess_bits)
         cost_bits = forecast + excess - change_bits
         demand = create_demand(forecast + excess, costs.get_deviation(), self._length, 0.0)
-        needs = entropies * (max(forecast + excess, 8.0) / forecast)
+        for index in range(len(entropies)):
+            entropies[index] *= max(forecast + excess, 8.0) / forecast
         bit_count = max(int(demand.get_best_bits(self._prices.retry_bits)), 16)
-        return _CostModel(cost_bits, slope, compute_penalties(needs, bit_count))
+        self._penalties[:] = 0.0
+        fill_penalties(entropies, bit_count, self._profile_shares, self._penalties)
+        return _CostModel(cost_bits, slope)
 
     def _get_demand(self, costs: SensorCosts, cost_model: _CostModel, weight: int) -> Demand:
         """Return the demand at the mean activity, for a syndrome of the activity `weight`."""
@@ -211,37 +300,40 @@ class RateReviewer:
         return create_demand(cost_model.cost_bits, deviation, self._length, caution)
 
     def _find_best_coding(
-        self, costs: SensorCosts, cost_model: _CostModel | None
-    ) -> tuple[Coding, float]:
-        codings = [Coding(Mode.SELF_CONTAINED, 0, self._risk.get_tag_bits(Mode.SELF_CONTAINED))]
-        if cost_model is not None:
-            tag_bits = self._risk.get_tag_bits(Mode.SYNDROME)
-            profile = int(cost_model.penalties.argmin())
-            weight = min(max(round(cost_model.slope * WEIGHT_UNIT), 1), WEIGHT_UNIT)
-            demand = self._get_demand(costs, cost_model, weight)
-            bit_count = demand.get_best_bits(self._prices.retry_bits)
-            bit_count += cost_model.penalties.item(profile)
-            bit_count -= costs.kind.announced_bias
-            offset = round(bit_count - weight / WEIGHT_UNIT * costs.mean_activity)
-            codings.append(Coding(Mode.SYNDROME, 0, tag_bits, profile, weight, offset))
-        options = [(coding, self._estimate_cost(costs, coding, cost_model)) for coding in codings]
-        return min(options, key=itemgetter(1))
+        self, costs: SensorCosts, cost_model: _CostModel
+    ) -> tuple[_Coding, float]:
+        message = _Coding(_SELF_CONTAINED, 0, self._risk.get_tag_bits(_SELF_CONTAINED), 0, 0, 0)
+        message_cost = self._estimate_cost(costs, message, cost_model)
+        if math.isnan(cost_model.cost_bits):
+            return message, message_cost
+        profile = 0
+        for other in range(SCALED_PROFILE_COUNT):
+            if self._penalties[1, other] < self._penalties[1, profile]:
+                profile = other
+        weight = min(max(round(cost_model.slope * WEIGHT_UNIT), 1), WEIGHT_UNIT)
+        demand = self._get_demand(costs, cost_model, weight)
+        bit_count = demand.get_best_bits(self._prices.retry_bits) + self._penalties[1, profile]
+        bit_count -= costs.kind.announced_bias
+        offset = round(bit_count - weight / WEIGHT_UNIT * costs.mean_activity)
+        syndrome = _Coding(
+            _SYNDROME, 0, self._risk.get_tag_bits(_SYNDROME), profile, weight, offset
+        )
+        cost = self._estimate_cost(costs, syndrome, cost_model)
+        return (syndrome, cost) if cost < message_cost else (message, message_cost)
 
-    def _estimate_cost(
-        self, costs: SensorCosts, coding: Coding, cost_model: _CostModel | None
-    ) -> float:
+    def _estimate_cost(self, costs: SensorCosts, coding: _Coding, cost_model: _CostModel) -> float:
         """Return the expected bits of a block in a standing grant, with its retries."""
         prices, weight = self._prices, coding.activity_weight
         message_bits = 2 + coding.tag_bits + costs.estimate_mean_body_bits()
-        if coding.mode == Mode.SELF_CONTAINED:
+        if coding.mode == _SELF_CONTAINED:
             return message_bits
         offset = coding.activity_offset + costs.kind.announced_bias
         bit_count = max(weight / WEIGHT_UNIT * costs.mean_activity + offset, 0.0)
-        if cost_model is None:
+        if math.isnan(cost_model.cost_bits):
             return coding.tag_bits + bit_count + prices.retry_bits + message_bits
         demand = self._get_demand(costs, cost_model, weight)
         unmodelled_bits = costs.get_retry_bits() - _MODELLED_FAILURE_SHARE * prices.retry_bits
-        useful_bits = bit_count - cost_model.penalties.item(coding.profile)
+        useful_bits = bit_count - float(self._penalties[1, coding.profile])
         return (
             (1 + coding.tag_bits + bit_count)
             + tuning.UNTRIED_RATE_COMMANDS * prices.command_bits / (1 + costs.block_count) ** 2

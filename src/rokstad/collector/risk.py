@@ -10,8 +10,10 @@ import math
 
 import msgspec
 
+from rokstad.arrays import allocation_free_kernel
 from rokstad.codec.tags import MAX_TAG_BITS, MIN_TAG_BITS
 from rokstad.protocol.rates import Mode
+from rokstad.structs import compiled_struct
 
 # One undetected block in 100 years of 60,000 sensors.
 RISK_PER_READING = 1 / (60_000 * 100 * 365.25 * 86_400)
@@ -36,47 +38,74 @@ _MEMORY_BLOCKS = 2000
 _PRIORS = ((0.03, 30.0), (36.0, 120.0))
 
 
+@compiled_struct
+class _ModeTests:
+    """The recent tests of one mode, and the tag length that they need."""
+
+    wrong_count: float
+    block_count: float
+    required_bits: float
+    tag_bits: int
+
+
+@compiled_struct
 class RiskBudget:
     """One link's balance, and the tag lengths that keep it positive."""
+
+    balance: float
+    _allowance: float
+    _block_allowance: float
+    _modes: list[_ModeTests]
 
     def __init__(self, sensor_count: int, block_length: int, saved: bytes | None) -> None:
         self._allowance = _ALLOWANCE_SHARE * RISK_PER_READING * sensor_count
         self._block_allowance = _ALLOWANCE_SHARE * RISK_PER_READING * block_length
-        self.balance, self._counts = 0.0, [list(prior) for prior in _PRIORS]
+        counts, self._modes = list(_PRIORS), [_ModeTests() for _ in Mode]
         if saved is not None:
-            state_type = tuple[float, list[list[float]]]
-            self.balance, self._counts = msgspec.msgpack.decode(saved, type=state_type)
+            state_type = tuple[float, list[tuple[float, float]]]
+            self.balance, counts = msgspec.msgpack.decode(saved, type=state_type)
+        for tests, pair in zip(self._modes, counts, strict=True):
+            tests.wrong_count, tests.block_count = pair
         self._saved_balance = self.balance
-        self._required_bits: dict[Mode, float] = {}
+        self._update_tag_bits()
 
+    @allocation_free_kernel
     def accrue_allowance(self, sensor_seconds: int) -> None:
         """Add the share of the sensors that are installed, summed over `sensor_seconds`."""
         accrued = _ALLOWANCE_SHARE * RISK_PER_READING * sensor_seconds
         self.balance = min(self.balance + accrued, _MAX_BALANCE_SECONDS * self._allowance)
-        self._required_bits.clear()
+        self._update_tag_bits()
 
     def can_test(self, tag_bits: int) -> bool:
         """Return whether the link can pay for one more wrong candidate."""
         return (self.balance + _MAX_DEFICIT_SECONDS * self._allowance) * (1 << tag_bits) >= 1
 
-    def record_test(self, mode: Mode, tag_bits: int, *, is_match: bool) -> None:
+    def record_test(self, mode: int, tag_bits: int, *, is_match: bool) -> None:
         """Account for one comparison with a tag."""
-        counts = self._counts[mode]
+        tests = self._modes[mode]
         if is_match:
-            counts[0] *= 1 - 1 / _MEMORY_BLOCKS
-            counts[1] += 1 - counts[1] / _MEMORY_BLOCKS
+            tests.wrong_count *= 1 - 1 / _MEMORY_BLOCKS
+            tests.block_count += 1 - tests.block_count / _MEMORY_BLOCKS
         else:
-            counts[0] += 1
+            tests.wrong_count += 1
             self.balance -= 2.0**-tag_bits
 
-    def get_required_bits(self, mode: Mode) -> float:
+    def get_required_bits(self, mode: int) -> float:
         """Return the tag length, before rounding up, that the wrong candidates of `mode` need."""
-        if mode not in self._required_bits:
-            self._required_bits[mode] = self._compute_required_bits(mode)
-        return self._required_bits[mode]
+        return self._modes[mode].required_bits
 
-    def _compute_required_bits(self, mode: Mode) -> float:
-        wrong_count, block_count = self._counts[mode]
+    def get_tag_bits(self, mode: int) -> int:
+        """Return the tag length for new codings of `mode`."""
+        return self._modes[mode].tag_bits
+
+    def _update_tag_bits(self) -> None:
+        # A positive balance allows rounding down.
+        surplus = min(max(self.balance / (_FULL_ROUNDING_SECONDS * self._allowance), 0.0), 1.0)
+        for tests in self._modes:
+            tests.required_bits = self._compute_required_bits(tests.wrong_count, tests.block_count)
+            tests.tag_bits = math.ceil(tests.required_bits - 0.6 * surplus)
+
+    def _compute_required_bits(self, wrong_count: float, block_count: float) -> float:
         ratio = max(wrong_count / block_count, 1e-6) / (_TARGET_SHARE * self._block_allowance)
         # Each 5 minutes of debt adds a bit.
         debt_bits = min(max(-self.balance / (300 * self._allowance), 0.0), 8.0)
@@ -85,19 +114,16 @@ class RiskBudget:
         budget_bits = math.log2(_MIN_AVAILABLE_TESTS / available)
         return min(max(math.log2(ratio) + debt_bits, budget_bits, MIN_TAG_BITS), MAX_TAG_BITS)
 
-    def get_tag_bits(self, mode: Mode) -> int:
-        """Return the tag length for new codings of `mode`."""
-        required_bits = self.get_required_bits(mode)
-        # A positive balance allows rounding down.
-        surplus = min(max(self.balance / (_FULL_ROUNDING_SECONDS * self._allowance), 0.0), 1.0)
-        return math.ceil(required_bits - 0.6 * surplus)
-
     def save_if_changed(self) -> bytes | None:
         """Return the state to replicate, if the balance has moved far from the saved one."""
         if abs(self.balance - self._saved_balance) < _SAVE_AFTER_SECONDS * self._allowance:
             return None
         self._saved_balance = self.balance
-        return msgspec.msgpack.encode((self.balance, self._counts))
+        return self._encode_state(self.balance)
+
+    def _encode_state(self, balance: float) -> bytes:
+        counts = [(each.wrong_count, each.block_count) for each in self._modes]
+        return msgspec.msgpack.encode((balance, counts))
 
 
 def decode_balance(saved: bytes) -> float:
@@ -109,4 +135,4 @@ def lower_balance(saved: bytes | None, balance: float, sensor_count: int) -> byt
     """Return the state `saved` with another collector's `balance`, or None unless that is lower."""
     budget = RiskBudget(sensor_count, 1, saved)
     balance = max(balance, -_MAX_DEFICIT_SECONDS * budget._allowance)
-    return msgspec.msgpack.encode((balance, budget._counts)) if balance < budget.balance else None
+    return budget._encode_state(balance) if balance < budget.balance else None

@@ -2,11 +2,11 @@
 
 import math
 from functools import lru_cache
+from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
-from rokstad.arrays import FloatArray, IntArray, allocation_free_kernel
+from rokstad.arrays import FloatArray, allocation_free_kernel, shared_function
 from rokstad.codec.hash_tree import (
     SCALED_PROFILE_COUNT,
     TAILS,
@@ -15,6 +15,7 @@ from rokstad.codec.hash_tree import (
 )
 from rokstad.collector import tuning
 from rokstad.protocol.fields import get_min_packet_size
+from rokstad.structs import compiled_tuple
 
 # Up to this length, the margin for a block's fluctuations also serves the search.
 _SHORT_BLOCK_SYMBOLS = 60
@@ -29,8 +30,11 @@ _GROWING_MARGIN_BITS = 10.0
 # Half of the tail margin of a long block goes to this many last symbols.
 _TAIL_MARGIN_WIDTH = 8
 
+shared_function(get_min_packet_size)
 
-class Demand(msgspec.Struct, frozen=True, gc=False):
+
+@compiled_tuple
+class Demand(NamedTuple):
     """The logistic law of the number of bits that decode a block."""
 
     median_bits: float
@@ -48,6 +52,7 @@ class Demand(msgspec.Struct, frozen=True, gc=False):
         return retry_bits / (1 + math.exp(min(margin, 50.0))) + max(-margin, 0.0) * self.spread_bits
 
 
+@shared_function
 def create_demand(cost_bits: float, deviation: float, length: int, caution: float) -> Demand:
     """Return the demand of a block, from its code length's mean and mean absolute deviation.
 
@@ -58,6 +63,7 @@ def create_demand(cost_bits: float, deviation: float, length: int, caution: floa
     return Demand(cost_bits + search_bits - _DISCOUNT_BITS + caution * spread, spread)
 
 
+@shared_function
 def get_packet_size(bit_count: float, tag_bits: int) -> int:
     """Return the size in bytes of a first packet with about `bit_count` bits after its tag."""
     return max(round((1 + tag_bits + bit_count) / 8), get_min_packet_size(tag_bits))
@@ -71,7 +77,7 @@ def compute_tail_margins(length: int, block_length: int) -> FloatArray:
 
 
 @lru_cache(maxsize=512)
-def _get_shares(length: int) -> FloatArray:
+def get_profile_shares(length: int) -> FloatArray:
     """Return each scaled profile's share of the bits at each symbol, as [symbol, profile]."""
     weights = np.array(
         [get_cumulative_weights(length, index) for index in range(SCALED_PROFILE_COUNT)]
@@ -80,10 +86,12 @@ def _get_shares(length: int) -> FloatArray:
 
 
 @allocation_free_kernel
-def _fill_penalties(
-    needs: FloatArray, bit_count: float, shares: FloatArray, tails: IntArray, rows: FloatArray
+def fill_penalties(
+    needs: FloatArray, total_bits: int, shares: FloatArray, rows: FloatArray
 ) -> None:
-    margin, length = bit_count, needs.size
+    """Set row 1 of the zero `rows` [2, profile] to the result of `compute_penalties`."""
+    margin = bit_count = float(total_bits - TERMINAL_BITS)
+    length = needs.size
     for need in needs:
         margin -= need
     growing = min(max(margin, 0.0), _GROWING_MARGIN_BITS)
@@ -96,7 +104,7 @@ def _fill_penalties(
         for profile in range(SCALED_PROFILE_COUNT):
             surplus[profile] += shares[index, profile] * bit_count - ideal
         for profile in range(SCALED_PROFILE_COUNT, penalties.size):
-            moved_count, width = tails[profile - SCALED_PROFILE_COUNT]
+            moved_count, width = TAILS[profile - SCALED_PROFILE_COUNT]
             tail_share = count / (count + width) - count / (length + width)
             surplus[profile] = min(moved_count, bit_count) * tail_share - ideal_total
             surplus[profile] += bit_count * count / length
@@ -110,7 +118,7 @@ def compute_penalties(
     needs: FloatArray, bit_count: int, profile_count: int = SCALED_PROFILE_COUNT
 ) -> FloatArray:
     """Return how many of `bit_count` bits each profile wastes on symbols that need `needs`."""
-    rows, spread_count = np.zeros((2, profile_count)), float(bit_count - TERMINAL_BITS)
-    _fill_penalties(needs, spread_count, _get_shares(len(needs)), TAILS, rows)
+    rows = np.zeros((2, profile_count))
+    fill_penalties(needs, bit_count, get_profile_shares(len(needs)), rows)
     penalties: FloatArray = rows[1]
     return penalties

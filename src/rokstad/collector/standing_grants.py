@@ -26,7 +26,7 @@ class StandingLayout:
         self.inherited_lease_end: int | None = None
         self.address_count = len(rates)
         self._grid, self._rates, self._is_gone = grid, rates, is_gone
-        self._get_width_ms = cache(lambda size: -(-airtime.get_cell(size) // 1000))
+        self.get_width_ms = cache(lambda size: -(-airtime.get_cell(size) // 1000))
         self._alert_cells = AlertCells(airtime, len(rates), grid.block_length)
 
     @property
@@ -62,7 +62,7 @@ class StandingLayout:
 
     def get_end_ms(self, grant: StandingGrant) -> int:
         """Return the millisecond after the cell of `grant`."""
-        return grant.start_ms + self._get_width_ms(grant.size)
+        return grant.start_ms + self.get_width_ms(grant.size)
 
     def is_obstructing(self, grant: StandingGrant | None) -> bool:
         """Return whether `grant` overlaps the alert cells."""
@@ -81,9 +81,9 @@ class StandingLayout:
             if (gap_end := min(start_ms, limit_ms)) > gap_start:
                 capacity = self.airtime.get_capacity(1000 * (gap_end - gap_start))
                 best = max(best, (min(size, capacity), gap_end))
-            gap_start = max(gap_start, start_ms + self._get_width_ms(cell_size))
+            gap_start = max(gap_start, start_ms + self.get_width_ms(cell_size))
         size, end_ms = best
-        return (end_ms - self._get_width_ms(size), size) if size >= min_size else None
+        return (end_ms - self.get_width_ms(size), size) if size >= min_size else None
 
     def _has_unknown_cell(self, end: int, excluded_address: int | None = None) -> bool:
         """Return whether a block that ends at `end` may have a cell that the rates lack."""
