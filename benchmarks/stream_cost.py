@@ -20,8 +20,7 @@ from rokstad.admin.creation import create_cluster
 from rokstad.admin.ports import reserve_base_port
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.delivery.cursor import Cursor
-from rokstad.delivery.formats import ArrowEncoder, NdjsonEncoder
-from rokstad.delivery.schemas import READING_SCHEMA
+from rokstad.delivery.formats import NdjsonEncoder, encode_stream_batch
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.net.credentials import Credentials
@@ -97,9 +96,12 @@ async def run_links(committers: list[Callable[[int], None]], seconds: range) -> 
     return time.process_time() - start_cpu
 
 
-async def consume_stream(service: DeliveryService, links: tuple, encoder, arrivals: list) -> None:
+async def consume_stream(service: DeliveryService, links: tuple, name: str, arrivals: list) -> None:
     async for batch in service.follow_stream(Cursor(Selection(links=links))):
-        b"".join(encoder.encode_batch(batch.readings, batch.checkpoint))
+        if name == "arrow":
+            encode_stream_batch(batch.readings, batch.checkpoint, None)
+        else:
+            b"".join(NdjsonEncoder().encode_batch(batch.readings, batch.checkpoint))
         arrivals.append((time.monotonic(), batch))
 
 
@@ -126,10 +128,9 @@ async def measure_streams(directory: Path, options: argparse.Namespace) -> None:
     selections += [(f"link-{index * 7 % options.links}",) for index in range(options.link_streams)]
     logs, tasks = [[] for _ in selections], []
     for index, (links, log) in enumerate(zip(selections, logs, strict=True)):
-        encoder = ArrowEncoder(READING_SCHEMA) if options.format == "arrow" else NdjsonEncoder()
         service = services[index % len(services)]
         await service.get_catalog()
-        tasks.append(asyncio.create_task(consume_stream(service, links, encoder, log)))
+        tasks.append(asyncio.create_task(consume_stream(service, links, options.format, log)))
     await run_links(committers, range(2, 4))
     since = time.monotonic()
     cores = (

@@ -21,13 +21,13 @@ from benchmarks.fleet.consumers import follow_stream, start_consumers, wait_for_
 from benchmarks.fleet.deployment import Deployment, create_parser, start_deployment
 from benchmarks.fleet.monitor import ProcessMonitor, run_periodically
 from benchmarks.fleet.report import print_figures
-from rokstad.web.api.limits import MAX_LARGE_QUERIES, MAX_STREAMS, SEND_TIMEOUT_SECONDS
+from rokstad.web.api.limits import MAX_LARGE_QUERIES, MAX_LARGE_STREAMS, SEND_TIMEOUT_SECONDS
 from tests.support.preloaded import create_http_client
 
 # The simulated time of one reported peak.
 _PERIOD_SECONDS = 1800
 # One slot of each kind is left to the consumer that reads.
-_STALLED_ROUTES = ["readings"] * (MAX_LARGE_QUERIES - 1) + ["stream"] * (MAX_STREAMS - 1)
+_STALLED_ROUTES = ["readings"] * (MAX_LARGE_QUERIES - 1) + ["stream"] * (MAX_LARGE_STREAMS - 1)
 
 
 def download_readings(http: httpx.Client, counts: Counter[str]) -> None:

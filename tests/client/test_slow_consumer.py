@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from rokstad.client import Client
-from rokstad.delivery.formats import ArrowEncoder
+from rokstad.delivery.formats import encode_stream_batch
 from rokstad.delivery.views import Checkpoint
 
 
@@ -20,10 +20,10 @@ def test_slow_consumer_gets_rows_from_each_node_in_turn(monkeypatch, consumer_se
 
     def handle_request(_transport, request):
         ports.append(request.url.port)
-        encoder = ArrowEncoder(empty.schema)
-        batches = [empty, *[filled] * 100]
-        chunks = [chunk for batch in batches for chunk in encoder.encode_batch(batch, checkpoint)]
-        return httpx.Response(200, content=b"".join(chunks))
+        chunks = [
+            encode_stream_batch(batch, checkpoint, None) for batch in [empty, *[filled] * 100]
+        ]
+        return httpx.Response(200, content=b"".join([empty.schema.serialize(), *chunks]))
 
     monkeypatch.setattr(httpx.HTTPTransport, "handle_request", handle_request)
     monkeypatch.setattr("rokstad.client.api.time", SimpleNamespace(monotonic=lambda: clock.seconds))

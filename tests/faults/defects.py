@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
+from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.collector import frames
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.pacing import Pacer
@@ -53,16 +54,20 @@ def skip_tag_check() -> None:
 
 def swap_delivered_readings() -> None:
     """The first two readings on each stream connection are exchanged."""
-    apply_deltas = OrderedStream.apply_deltas
+    advance_positions = OrderedStream.advance_positions
 
-    def apply_and_swap(self, *arguments):
-        batch = apply_deltas(self, *arguments)
-        if batch.num_rows < 2 or hasattr(self, "has_swapped"):
-            return batch
+    def advance_and_swap(self, deltas):
+        runs, payloads = advance_positions(self, deltas)
+        if not runs or runs[0][2] < 2 or hasattr(self, "has_swapped"):
+            return runs, payloads
         self.has_swapped = True
-        return batch.take([1, 0, *range(2, batch.num_rows)])
+        (sensor, start, count), symbols = runs[0], unpack_symbols(payloads[:1])
+        parts = (1, 2), (0, 1), (2, count)
+        runs[:1] = [(sensor, start + first, end - first) for first, end in parts]
+        payloads[:1] = [pack_symbols(symbols[first:end]) for first, end in parts]
+        return runs, payloads
 
-    OrderedStream.apply_deltas = apply_and_swap
+    OrderedStream.advance_positions = advance_and_swap
 
 
 def accept_stale_version() -> None:

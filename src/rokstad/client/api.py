@@ -38,6 +38,7 @@ from rokstad.delivery.packed_readings import (
     PACKED_SCHEMA,
     PACKING_HEADER,
     PACKING_VERSION,
+    unpack_blocks,
     unpack_readings,
 )
 from rokstad.delivery.register_views import (
@@ -250,7 +251,8 @@ class Client:
                     body.pop(name, None)
                 body["cursor"] = checkpoint.cursor
                 yielded_at = time.monotonic()
-                yield StreamBatch(decode_dictionaries([batch], batch.schema), checkpoint)
+                rows = unpack_blocks(batch) if batch.schema == PACKED_SCHEMA else batch
+                yield StreamBatch(decode_dictionaries([rows], rows.schema), checkpoint)
                 available_at += max(time.monotonic() - yielded_at - _MAX_CONSUMER_SECONDS, 0)
                 if not checkpoint.unavailable_links or self._node_count == 1:
                     available_at = time.monotonic()
@@ -264,6 +266,7 @@ class Client:
             "/api/v1/stream",
             parse_response,
             timeout_seconds=_STREAM_TIMEOUT_SECONDS,
+            headers={PACKING_HEADER: PACKING_VERSION},
             json=body,
         )
 

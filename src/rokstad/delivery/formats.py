@@ -108,7 +108,7 @@ class CsvEncoder:
 
 
 class ArrowEncoder:
-    """Writes the Arrow IPC streaming format. A checkpoint is its batch's custom metadata."""
+    """Writes the Arrow IPC streaming format."""
 
     media_type = "application/vnd.apache.arrow.stream"
 
@@ -117,17 +117,30 @@ class ArrowEncoder:
         options = pa.ipc.IpcWriteOptions(compression=compression, use_threads=False)
         self._writer = pa.ipc.new_stream(self._sink, schema, options=options)
 
-    def encode_batch(
-        self, batch: pa.RecordBatch, checkpoint: Checkpoint | None = None
-    ) -> Iterator[Chunk]:
-        metadata = {CHECKPOINT_KEY: msgspec.json.encode(checkpoint)} if checkpoint else None
-        self._writer.write_batch(batch, custom_metadata=metadata)
+    def encode_batch(self, batch: pa.RecordBatch) -> Iterator[Chunk]:
+        self._writer.write_batch(batch)
         del batch  # This frame lives until the consumer has accepted the chunk.
         yield self._sink.drain_bytes()
 
     def encode_end(self) -> bytes:
         self._writer.close()
         return self._sink.drain_bytes()
+
+
+def encode_stream_batch(
+    batch: pa.RecordBatch, checkpoint: Checkpoint, compression: str | None
+) -> bytes:
+    """Return Arrow IPC messages that can follow any others of their schema, for any consumer.
+
+    They include all dictionaries. `checkpoint` is the batch's custom metadata.
+    """
+    sink, schema = pa.BufferOutputStream(), batch.schema
+    options = pa.ipc.IpcWriteOptions(compression=compression, use_threads=False)
+    metadata = {CHECKPOINT_KEY: msgspec.json.encode(checkpoint)}
+    pa.ipc.new_stream(sink, schema, options=options).write_batch(batch, custom_metadata=metadata)
+    data: bytes = sink.getvalue().to_pybytes()
+    # The first message is the schema: a marker and a length of 4 bytes each, and its metadata.
+    return data[8 + int.from_bytes(data[4:8], "little") :]
 
 
 class ParquetEncoder:

@@ -36,11 +36,16 @@ class LinkPoll(_Message):
 
 
 class PollRequest(_Message):
-    """Asks for about `max_rows` readings at most, waiting up to `wait_seconds` for the first."""
+    """Asks for about `max_rows` readings at most, waiting up to `wait_seconds` for the first.
+
+    `known_version` is the highest `LinkDelta.version` of a previous reply that left nothing to
+    read. It only saves the owner a search until a link changes.
+    """
 
     links: dict[str, LinkPoll]
     max_rows: int
     wait_seconds: float
+    known_version: int = 0
 
 
 class LinkDelta(_Message):
@@ -49,7 +54,8 @@ class LinkDelta(_Message):
     `waiting` has the undecoded second that blocks an address, or None if its series start is
     unknown. `has_more` is true if another poll would return readings at once. `completed` lists
     the superseded installations that have no second at or after the polled position.
-    `link_second` is the owner's estimate of the link's current time.
+    `link_second` is the owner's estimate of the link's current time. `version` orders the changes
+    of all that owner's links.
     """
 
     blocks: list[Block] = []
@@ -57,6 +63,7 @@ class LinkDelta(_Message):
     has_more: bool = False
     completed: list[int] = []
     link_second: int = 0
+    version: int = 0
 
 
 class ReadRequest(_Message):

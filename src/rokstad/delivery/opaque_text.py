@@ -10,11 +10,16 @@ _Value = TypeVar("_Value")
 
 # The limit of the MessagePack.
 _MAX_DECOMPRESSED_BYTES = 8 << 20
+_MIN_WINDOW_BITS = 11
 
 
 def encode_text(value: object) -> str:
     """Return the text of anything that msgspec can encode."""
-    return base64.urlsafe_b64encode(zlib.compress(msgspec.msgpack.encode(value), level=1)).decode()
+    data = msgspec.msgpack.encode(value)
+    # Clearing the tables of the largest window takes longer than compressing a link's cursor.
+    window_bits = min(max(len(data).bit_length(), _MIN_WINDOW_BITS), zlib.MAX_WBITS)
+    compressor = zlib.compressobj(1, wbits=window_bits, memLevel=window_bits - 7)
+    return base64.urlsafe_b64encode(compressor.compress(data) + compressor.flush()).decode()
 
 
 def decode_text(text: str, value_type: type[_Value]) -> _Value:

@@ -4,6 +4,7 @@ A row of Arrow takes 21 bytes that the node would have to build, compress and en
 takes about one. The form is no interface for other programs.
 """
 
+import struct
 from collections.abc import Mapping, Sequence
 from typing import get_args
 
@@ -12,20 +13,29 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from rokstad.codec.packing import unpack_symbols
 from rokstad.delivery.annotations import Annotation, AnnotationIndex, AnnotationType
 from rokstad.delivery.batches import RowOptions, Run, build_reading_batch
 from rokstad.delivery.columns import decode_columns
+from rokstad.protocol.inventory import SensorInfo
 
 # The request header with which a client offers a version. Without a match, it gets plain rows.
 PACKING_HEADER, PACKING_VERSION = "Rokstad-Packing", "1"
-# A batch has one row, which is a `_Page`.
+# A batch has at most one row: a `_Page` in a query, and `_Blocks` in a stream.
 PACKED_SCHEMA = pa.schema({"page": pa.binary()})
+_EMPTY_BATCH = pa.RecordBatch.from_pylist([], PACKED_SCHEMA)
 
 
 class _Page(msgspec.Struct, array_like=True):
     runs: list[Run]
     replies: Mapping[str, bytes]
     annotations: list[Annotation]
+
+
+class _Blocks(msgspec.Struct, array_like=True):
+    # The sensor id, error bound, first second and row count of each of `payloads`.
+    runs: list[tuple[str, float, int, int]]
+    payloads: list[bytes]
 
 
 def build_batch_from_replies(
@@ -57,8 +67,7 @@ def pack_readings(
         for annotation in options.annotations.find_annotations(name, sensor, *period)
     )
     runs = [(replace(run[0], description="", attributes=(), changes=()), *run[1:]) for run in runs]
-    page = _Page(runs, replies, list(annotations))
-    return pa.record_batch([[msgspec.msgpack.encode(page)]], PACKED_SCHEMA)
+    return _build_packed_batch(_Page(runs, replies, list(annotations)))
 
 
 def unpack_readings(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
@@ -66,3 +75,29 @@ def unpack_readings(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
     page = msgspec.msgpack.decode(batch["page"][0].as_buffer(), type=_Page)
     options = RowOptions(schema, annotations=AnnotationIndex(page.annotations))
     return build_batch_from_replies(page.runs, page.replies, options)
+
+
+def pack_blocks(runs: Sequence[Run], payloads: list[bytes]) -> pa.RecordBatch:
+    """Return a stream's blocks as a batch, which is empty if there are none."""
+    headers = [(each.sensor_id, each.error_bound, start, count) for each, start, count in runs]
+    return _build_packed_batch(_Blocks(headers, payloads)) if runs else _EMPTY_BATCH
+
+
+def unpack_blocks(batch: pa.RecordBatch) -> pa.RecordBatch:
+    """Return the rows of a result of `pack_blocks`, with `READING_SCHEMA`."""
+    blocks = _Blocks([], [])
+    if batch.num_rows:
+        blocks = msgspec.msgpack.decode(batch["page"][0].as_buffer(), type=_Blocks)
+    runs = [
+        (SensorInfo(sensor_id, "", "", "", error_bound=error_bound), start, count)
+        for sensor_id, error_bound, start, count in blocks.runs
+    ]
+    return build_reading_batch(runs, unpack_symbols(blocks.payloads))
+
+
+def _build_packed_batch(content: _Page | _Blocks) -> pa.RecordBatch:
+    """`pa.array` would look for pandas and NumPy types, which takes longer than all the rest."""
+    data = msgspec.msgpack.encode(content)
+    buffers = [None, pa.py_buffer(struct.pack("<ii", 0, len(data))), pa.py_buffer(data)]
+    column = pa.Array.from_buffers(pa.binary(), 1, buffers, null_count=0)
+    return pa.RecordBatch.from_arrays([column], schema=PACKED_SCHEMA)

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Mapping, Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise, starmap
 
 import numpy as np
 
@@ -84,6 +84,13 @@ class StreamPositions:
             link: self._seconds[self._offsets[link] :][: len(catalog.links[link])]
             for link in addresses
         }
+        # The indices of the origins that a cursor has by link, and each link's part of those.
+        origins = [catalog.origins[link][: catalog.stable_origin_counts[link]] for link in links]
+        bounds = accumulate(map(len, origins), initial=0)
+        self._origin_slices = dict(zip(links, starmap(slice, pairwise(bounds)), strict=True))
+        self._origin_indices = np.concatenate(
+            [np.empty(0, np.int64), *map(np.add, origins, offsets)]
+        )
         self.superseded: dict[str, set[int]] = {link: set() for link in addresses}
         for sensor, second in located:
             self.select_installation(sensor, second)
@@ -135,10 +142,10 @@ class StreamPositions:
         selected_seconds = self._seconds[self._current_indices]
         seconds = np.where(self._is_selected_origin, selected_seconds, self._unselected_seconds)
         links, counts = self._unselected_links.copy(), self._completed_counts
-        for link, offset in self._offsets.items():
-            origins = self._catalog.origins[link][: self._catalog.stable_origin_counts[link]]
-            indices = offset + origins
-            links[link] = LinkPositions(self._checksums[link], seconds[indices], counts[indices])
+        origin_seconds, origin_counts = seconds[self._origin_indices], counts[self._origin_indices]
+        for link, part in self._origin_slices.items():
+            checksum = self._checksums[link]
+            links[link] = LinkPositions(checksum, origin_seconds[part], origin_counts[part])
         sensors = self._unselected_sensors | {
             sensor_id: SensorPosition(int(seconds[index]), int(counts[index]))
             for sensor_id, index in self._named_indices.items()

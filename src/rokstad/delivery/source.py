@@ -17,9 +17,12 @@ from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
 from rokstad.protocol.records import (
     DEFERRED_BACKLOGS_KEY,
     Block,
+    Envelope,
     LinkSummary,
+    LogChunk,
     LostRange,
     NewestReading,
+    RateRecord,
     Record,
 )
 from rokstad.series.recoveries import Recovery
@@ -40,6 +43,8 @@ _CACHED_BLOCK_COUNT = 3
 _MAX_CACHED_SECONDS = 600
 # A stream that is catching up reads a sensor up to the next multiple, as the archive stores it.
 _CATCH_UP_SECONDS = 3600
+# The records that change neither the rows of a stream nor the seconds at which it waits.
+_UNSTREAMED_TYPES = frozenset({RateRecord, LogChunk, Envelope})
 
 
 class LinkSource:
@@ -70,7 +75,7 @@ class LinkSource:
         self._series_ends = np.full(MAX_LINK_ADDRESSES, LATEST, np.int64)
         # By address: a second at which a stream waits. Newest readings leave one in every series
         # of a backlog, and few of those change between two polls.
-        self._undecoded_seconds: dict[int, int] = {}
+        self._undecoded_seconds = np.full(MAX_LINK_ADDRESSES, MAX_SECOND, np.int64)
         # The addresses that deliver nothing until a seal is recorded.
         self._withheld_addresses = {
             each.address for each in sensors if each.is_start_unsealed or has_unsealed_gaps(each)
@@ -86,7 +91,7 @@ class LinkSource:
 
     def scan_summary(self) -> None:
         """Take a change of the summary for which there are no records, such as a repair."""
-        self._undecoded_seconds.clear()
+        self._undecoded_seconds.fill(MAX_SECOND)
         self.unchecked_addresses.update(self._summary.lost)
         for address, ranges in (*self._summary.covered.items(), *self._summary.lost.items()):
             if ranges and ranges[-1][1] > self._installation_starts.get(address, MIN_SECOND):
@@ -94,16 +99,21 @@ class LinkSource:
         for address, newest in self._summary.newest.items():
             self._series_ends[address] = max(self._series_ends[address], newest.end)
 
-    def note_records(self, records: Iterable[Record]) -> None:
-        """Take records that became durable on a majority."""
-        series_ends = self._series_ends.data  # Faster than NumPy for single elements.
+    def note_records(self, records: Iterable[Record]) -> bool:
+        """Take records that became durable on a majority. Return whether streams depend on any."""
+        # Faster than NumPy for single elements.
+        series_ends, undecoded_seconds = self._series_ends.data, self._undecoded_seconds.data
+        is_changed = False
         for record in records:
+            if type(record) in _UNSTREAMED_TYPES:
+                continue
+            is_changed = True
             if not isinstance(record, (Block, LostRange, NewestReading)):
-                self._undecoded_seconds.clear()
+                self._undecoded_seconds.fill(MAX_SECOND)
                 continue
             if record.end <= self._installation_starts.get(record.stream_id, MIN_SECOND):
                 continue
-            self._undecoded_seconds.pop(record.stream_id, None)
+            undecoded_seconds[record.stream_id] = MAX_SECOND
             if record.end > series_ends[record.stream_id]:
                 series_ends[record.stream_id] = record.end
             if (lost := self._summary.lost.get(record.stream_id)) and record.start < lost[-1][1]:
@@ -112,6 +122,7 @@ class LinkSource:
                 blocks = self._recent_blocks[record.stream_id]
                 blocks.append(record)
                 del blocks[:-_CACHED_BLOCK_COUNT]
+        return is_changed
 
     def get_series(self, address: int, *, is_device_query: bool = False) -> StoredSeries:
         """Return the series of `address`, which a sender with a newer inventory may name."""
@@ -234,15 +245,19 @@ class LinkSource:
             is_sealed = not (sensor.is_end_unsealed or sensor.is_start_unsealed)
             if is_superseded and is_sealed and position >= end:
                 delta.completed.append(address)
-        addresses = np.flatnonzero(positions < ends)
-        pending = zip(positions[addresses].tolist(), addresses.tolist(), strict=True)
+        addresses = (positions < ends).nonzero()[0]
+        undecoded_seconds, pending = self._undecoded_seconds.data, []
+        for position, address in zip(
+            positions[addresses].tolist(), addresses.tolist(), strict=True
+        ):
+            if undecoded_seconds[address] == position:
+                delta.waiting[address] = position
+            else:
+                pending.append((position, address))
         for position, address in sorted(pending):
             if row_count >= max_rows and position != LATEST:
                 delta.has_more = True
                 break
-            if self._undecoded_seconds.get(address) == position:
-                delta.waiting[address] = position
-                continue
             end = int(ends[address])
             start = end - 1 if position == LATEST else position
             if blocks := self._find_cached_blocks(address, start, end):

@@ -5,15 +5,15 @@ of a batch resumes the stream with no gap or repeat.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import islice
+from itertools import chain, islice
 
-import numpy as np
 import pyarrow as pa
 
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.delivery.batches import DEFAULT_ROW_OPTIONS, RowOptions, Run, build_reading_batch
 from rokstad.delivery.cursor import LATEST, Cursor, encode_cursor
 from rokstad.delivery.messages import LinkDelta, LinkPoll
+from rokstad.delivery.packed_readings import PACKED_SCHEMA, pack_blocks
 from rokstad.delivery.positions import StreamPositions
 from rokstad.delivery.selection import Catalog
 from rokstad.delivery.times import (
@@ -69,7 +69,7 @@ class OrderedStream:
     def build_poll(self, link: str) -> LinkPoll:
         """Return the request for the next readings of `link`."""
         seconds = self._positions.seconds[link]
-        self._latest_addresses[link] = np.flatnonzero(seconds == LATEST).tolist()
+        self._latest_addresses[link] = (seconds == LATEST).nonzero()[0].tolist()
         superseded = self._positions.superseded[link].copy()
         return LinkPoll(pack_symbols(seconds), superseded, self.catalog.link_revisions[link])
 
@@ -77,6 +77,13 @@ class OrderedStream:
         self, deltas: Mapping[str, LinkDelta], options: RowOptions = DEFAULT_ROW_OPTIONS
     ) -> pa.RecordBatch:
         """Advance by the answers to the outstanding polls, and return their readings."""
+        runs, payloads = self.advance_positions(deltas)
+        if options.schema is PACKED_SCHEMA:
+            return pack_blocks(runs, payloads)
+        return build_reading_batch(runs, unpack_symbols(payloads), options)
+
+    def advance_positions(self, deltas: Mapping[str, LinkDelta]) -> tuple[list[Run], list[bytes]]:
+        """Like `apply_deltas`, but return the run and the payload of each block."""
         runs: list[Run] = []
         payloads = []
         for link, delta in deltas.items():
@@ -84,16 +91,20 @@ class OrderedStream:
             self._waiting[link] = delta.waiting
             for block in delta.blocks:
                 seconds[block.stream_id] = block.end
-                runs.append((sensors[block.stream_id], block.start, block.end - block.start))
-                payloads.append(block.payload)
+                if block.start < block.end:
+                    runs.append((sensors[block.stream_id], block.start, block.end - block.start))
+                    payloads.append(block.payload)
             for address in delta.completed:
                 self._positions.complete_installation(sensors[address])
+                delta.waiting.pop(address, None)
             for address in self._latest_addresses.pop(link, ()):
                 if seconds[address] == LATEST:
                     self._positions.skip_empty_installation(sensors[address])
                 elif seconds[address] < MAX_SECOND:
                     self._positions.locate_resolved_position(sensors[address])
-        return build_reading_batch(runs, unpack_symbols(payloads), options)
+                if seconds[address] == MAX_SECOND:
+                    delta.waiting.pop(address, None)
+        return runs, payloads
 
     def list_unresolved_links(self) -> list[str]:
         """Return the links that have a position LATEST."""
@@ -127,20 +138,23 @@ class OrderedStream:
 
     def build_checkpoint(self, unavailable_links: Iterable[str] = ()) -> Checkpoint:
         """Return the cursor and the sensors at which the stream is waiting."""
-        waiting = {
-            self.catalog.links[link][address].sensor_id: second
+        # A quarter of a fleet can be waiting, so only the listed sensors are looked up.
+        waits = (
+            (self.catalog.links[link][address].sensor_id, second)
             for link, seconds in self._waiting.items()
             for address, second in seconds.items()
-        }
+        )
+        other_waits: dict[str, int | None] = {}
         for link, addresses in self._positions.superseded.items():
-            for address in addresses:
+            for address in addresses - self._waiting[link].keys() if addresses else ():
                 position = int(self._positions.seconds[link][address])
                 sensor_id = self.catalog.links[link][address].sensor_id
-                waiting.setdefault(sensor_id, position if position > MIN_SECOND else None)
-        waiting |= self._positions.suspended
+                other_waits[sensor_id] = position if position > MIN_SECOND else None
+        other_waits |= self._positions.suspended
+        waiting_count = sum(map(len, self._waiting.values())) + len(other_waits)
         listed = [
             WaitingSensor(sensor_id, convert_optional_second(second))
-            for sensor_id, second in islice(waiting.items(), MAX_LISTED_WAITING)
+            for sensor_id, second in islice(chain(waits, other_waits.items()), MAX_LISTED_WAITING)
         ]
         cursor = encode_cursor(self.get_cursor())
         # A link whose selected sensors are all being read on other links delays nothing.
@@ -148,7 +162,7 @@ class OrderedStream:
         needed = (link for link in unavailable_links if positions[link].min() < MAX_SECOND)
         changed, self._changed_ranges = self._changed_ranges, []
         revision = self.catalog.revision
-        return Checkpoint(cursor, len(waiting), listed, sorted(needed), revision, changed)
+        return Checkpoint(cursor, waiting_count, listed, sorted(needed), revision, changed)
 
 
 def _list_changed_ranges(cursor: Cursor, catalog: Catalog) -> list[ChangedRange]:

@@ -29,6 +29,9 @@ _Reply = TypeVar("_Reply")
 # How long a query waits for a link's next owner before it fails.
 FAILOVER_TIMEOUT_SECONDS = 10.0
 GATHER_TIMEOUT_SECONDS = 3.0
+# Links commit once a second, within about this time. A poll's owner waits this long for its other
+# links, and a stream for its other owners, so that a second makes one reply and one batch.
+COALESCING_SECONDS = 0.12
 _RETRY_DELAY_SECONDS = 0.25
 
 

@@ -20,6 +20,7 @@ from rokstad.ownership.events import (
     RecordsCommitted,
     SensorsEdited,
 )
+from rokstad.processes import wait_for_event
 
 # How long a query waits for a silent sensor to report its first sample, in units of max_age.
 _SILENCE_FACTOR = 10
@@ -44,6 +45,8 @@ class ServedLink:
     has_quorum: bool = True
     # None until the link's drift state is loaded.
     drift: DriftVerdicts | None = None
+    # The monotonic nanoseconds of the last change that can affect a stream.
+    version: int = field(default_factory=time.monotonic_ns)
     _sampled_second: int | None = None
     _sampled_at: float = field(default_factory=time.monotonic)
 
@@ -111,10 +114,10 @@ class ServedLinks:
         match event:
             case RecordsCommitted() if event.link in self.links:
                 source = self.links[event.link].source
-                if event.records:
-                    source.note_records(event.records)
-                else:
+                if not event.records:
                     source.scan_summary()
+                elif not source.note_records(event.records):
+                    return
             case SensorsEdited() if event.link in self.links:
                 self.links[event.link].source.set_edited_sensors(event.sensors)
             case OwnershipStarted():
@@ -124,8 +127,14 @@ class ServedLinks:
                 self.links.pop(event.link, None)
             case _:
                 return
+        if served := self.links.get(event.link):
+            served.version = time.monotonic_ns()
         for waiter in self._waiters.get(event.link, ()):
             waiter.set()
+
+    def is_unchanged(self, links: Collection[str], version: int) -> bool:
+        """Return whether all of `links` are served, with no change after `version`."""
+        return all(link in self.links and self.links[link].version <= version for link in links)
 
     async def wait_for_change(self, links: Collection[str], timeout_seconds: float) -> bool:
         """Wait until one of `links` changes. Return False after a timeout."""
@@ -133,10 +142,7 @@ class ServedLinks:
         for link in links:
             self._waiters[link].add(waiter)
         try:
-            async with asyncio.timeout(timeout_seconds):
-                return await waiter.wait()
-        except TimeoutError:
-            return False
+            return await wait_for_event(waiter, timeout_seconds)
         finally:
             for link in links:
                 self._waiters[link].discard(waiter)

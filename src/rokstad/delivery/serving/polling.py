@@ -28,8 +28,6 @@ _POLL_WAIT_SECONDS = 1.5
 _POLL_TIMEOUT_SECONDS = 4.0
 # The owners and then the replicas can time out before the client leaves a silent stream.
 _RESOLUTION_TIMEOUT_SECONDS = 1.5
-# After the first reply, the time for which other owners' replies can join the batch.
-_COALESCING_SECONDS = 0.02
 
 
 @dataclass(frozen=True)
@@ -104,6 +102,8 @@ class OwnerPoller:
         self.unavailable_links: set[str] = set()
         # The owners that have more readings than their last reply held.
         self._backlogged_nodes: set[str] = set()
+        # By owner whose last reply left nothing to read: its links, and their version.
+        self._known_versions: dict[str, tuple[list[str], int]] = {}
         self._next_poll_time = 0.0
         self._context = context
         self._stream = stream
@@ -122,7 +122,8 @@ class OwnerPoller:
         of open streams on this node.
         """
         has_backlog = self._backlogged_nodes or any(p.task.done() for p in self._polls.values())
-        await asyncio.sleep(0 if has_backlog else self._next_poll_time - time.monotonic())
+        if has_backlog or time.monotonic() < self._next_poll_time:
+            await asyncio.sleep(0 if has_backlog else self._next_poll_time - time.monotonic())
         is_due = not has_backlog or time.monotonic() >= self._next_poll_time
         if is_due:
             self._next_poll_time = time.monotonic() + _POLL_INTERVAL_SECONDS
@@ -135,7 +136,7 @@ class OwnerPoller:
                 tasks, timeout=deadline - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
             )
             if done and pending and not has_backlog:
-                await asyncio.wait(pending, timeout=_COALESCING_SECONDS)
+                await asyncio.wait(pending, timeout=calls.COALESCING_SECONDS)
         return self._collect_replies()
 
     def _send_polls(self, max_rows: int, *, is_due: bool) -> None:
@@ -148,7 +149,9 @@ class OwnerPoller:
         for node, links in groups.items():
             if node not in self._polls and (is_due or node in self._backlogged_nodes):
                 polls = {link: self._stream.build_poll(link) for link in links}
-                request = PollRequest(polls, max_rows, _POLL_WAIT_SECONDS)
+                known_links, version = self._known_versions.pop(node, ([], 0))
+                known_version = version if known_links == links else 0
+                request = PollRequest(polls, max_rows, _POLL_WAIT_SECONDS, known_version)
                 self._polls[node] = _Poll(
                     links, asyncio.create_task(self._poll_node(node, request))
                 )
@@ -177,4 +180,9 @@ class OwnerPoller:
                 )
                 if any(delta.has_more for delta in reply.values()):
                     self._backlogged_nodes.add(node)
+                elif len(reply) == len(poll.links):
+                    version = max(delta.version for delta in reply.values())
+                    self._known_versions[node] = poll.links, version
+        if any(delta.completed for delta in deltas.values()):
+            self._known_versions.clear()  # The successor can be on any link.
         return deltas

@@ -61,9 +61,11 @@ class ReadHandlers:
 
     async def _answer_poll(self, request: PollRequest) -> dict[str, LinkDelta]:
         deadline = time.monotonic() + request.wait_seconds
+        if self._served.is_unchanged(request.links, request.known_version):
+            await self._wait_for_commits(request, deadline)
         deltas, reads = self._plan_poll(request)
         while not reads and not any(each.blocks or each.completed for each in deltas.values()):
-            if not await self._served.wait_for_change(request.links, deadline - time.monotonic()):
+            if not await self._wait_for_commits(request, deadline):
                 break
             deltas, reads = self._plan_poll(request)
         for link, plans in reads.items():
@@ -74,6 +76,14 @@ class ReadHandlers:
             except UnavailableError:
                 del deltas[link]
         return deltas
+
+    async def _wait_for_commits(self, request: PollRequest, deadline: float) -> bool:
+        """Return whether a link of `request` has changed by the monotonic time `deadline`."""
+        if not await self._served.wait_for_change(request.links, deadline - time.monotonic()):
+            return False
+        if len(request.links) > 1:
+            await asyncio.sleep(calls.COALESCING_SECONDS)
+        return True
 
     def _plan_poll(
         self, request: PollRequest
@@ -88,11 +98,12 @@ class ReadHandlers:
             deltas[link], plans, row_count = served.source.plan_poll(
                 request.links[link], remaining_rows, has_read_quorum=served.has_read_quorum
             )
-            deltas[link].link_second = served.estimate_second()
+            delta = deltas[link]
+            delta.link_second, delta.version = served.estimate_second(), served.version
             remaining_rows -= row_count
             if plans:
                 reads[link] = plans
-            elif not served.has_quorum and not deltas[link].blocks:
+            elif not served.has_quorum and not delta.blocks:
                 # "Nothing new" may be false: another node may own the link by now.
                 del deltas[link]
         return deltas, reads

@@ -6,7 +6,7 @@ import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from typing import Literal
 
 import pyarrow as pa
@@ -30,11 +30,12 @@ from rokstad.delivery.serving.polling import OwnerPoller, resolve_latest_positio
 from rokstad.delivery.serving.read_handlers import ReadHandlers
 from rokstad.delivery.serving.read_scheduler import MAX_RUNNING_READS, ReadScheduler
 from rokstad.delivery.serving.remote_reads import read_from_owner
+from rokstad.delivery.serving.shared_streams import CheckpointedBatch, SharedStreams
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MIN_SECOND
-from rokstad.delivery.views import Checkpoint
 from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.processes import wait_for_period
 from rokstad.protocol.inventory import SensorInfo
 
 # Slightly longer than the tick of a link, so that a live stream needs no empty batches.
@@ -47,14 +48,6 @@ _BUILT_PAGE_COUNT = 2
 _LARGE_QUERY_THREAD_COUNT = MAX_RUNNING_READS + 2
 # A consumer takes a long silence for a failure, so a slow query has empty batches in between.
 _QUERY_HEARTBEAT_SECONDS = 5.0
-
-
-@dataclass(frozen=True)
-class CheckpointedBatch:
-    """Readings of a stream, and the state of the stream after them."""
-
-    readings: pa.RecordBatch
-    checkpoint: Checkpoint
 
 
 class AnnotationLog(Document, frozen=True):
@@ -88,6 +81,7 @@ class DeliveryService:
         self._indexed_log, self._annotation_index = AnnotationLog(), AnnotationIndex()
         self._indexed_catalog = self._catalog
         self._stream_count = 0
+        self.shared_streams = SharedStreams(self.follow_stream)
         self._catalog_lock = asyncio.Lock()
         scheduler = ReadScheduler(context, data_plane, self.query_workers, self.large_query_workers)
         ReadHandlers(context, self.served, self.stream_workers, scheduler)
@@ -103,7 +97,7 @@ class DeliveryService:
         ):
             while True:
                 self.served.sample_links()
-                await asyncio.sleep(0.5)
+                await wait_for_period(0.5)
 
     async def get_catalog(self) -> Catalog:
         """Return the index of the current inventory."""
@@ -138,7 +132,7 @@ class DeliveryService:
         """Yield the readings after `cursor` indefinitely.
 
         The first batch is empty, and waits only for the nodes that must resolve a position
-        LATEST. An idle stream has an empty batch per second.
+        LATEST. An idle stream has an empty batch per second. `schema` can be `PACKED_SCHEMA`.
         """
         unavailable_links: set[str] = set()
         previous: OrderedStream | None = None
@@ -162,7 +156,8 @@ class DeliveryService:
                 if link in unavailable_links or link not in self._context.owners
             }.union(unresolved_links)
             readings = stream.apply_deltas({}, RowOptions(schema))
-            yield CheckpointedBatch(readings, stream.build_checkpoint(unavailable_links))
+            checkpoint = stream.build_checkpoint(unavailable_links)
+            yield CheckpointedBatch(readings, checkpoint, stream.count_positions())
             with closing(OwnerPoller(self._context, stream)) as poller, self._count_stream():
                 poller.unavailable_links = unavailable_links
                 heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS

@@ -17,7 +17,7 @@ _Result = TypeVar("_Result")
 # Work on at most this many sensors or rows takes about a millisecond. A handoff to a thread and
 # back takes longer on a busy node, since it waits for the GIL and then for a round of replication.
 _MAX_INLINE_SENSORS = 32
-_MAX_INLINE_ROWS = 4000
+MAX_INLINE_ROWS = 4000
 # The time after which a long computation returns to the end of the queue.
 _SLICE_SECONDS = 0.025
 # A pool pauses for another for at most this long at a time.
@@ -62,7 +62,7 @@ class WorkerPool:
         row_count: int = 0,
     ) -> _Result:
         """Like `run_function`, but on the event loop if the counts are small. It must do no I/O."""
-        if sensor_count <= _MAX_INLINE_SENSORS and row_count <= _MAX_INLINE_ROWS:
+        if sensor_count <= _MAX_INLINE_SENSORS and row_count <= MAX_INLINE_ROWS:
             return function(*arguments)
         return await self.run_function(function, *arguments)
 

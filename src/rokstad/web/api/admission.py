@@ -28,12 +28,18 @@ class Admission:
     def __init__(self, delivery: DeliveryService) -> None:
         self._delivery = delivery
         self._streams = limits.Quota(limits.MAX_STREAMS, "streams")
+        self._large_streams = limits.Quota(limits.MAX_LARGE_STREAMS, "streams of many sensors")
         self._queries = limits.Quota(limits.MAX_QUERIES, "queries")
         self._large_queries = limits.Quota(limits.MAX_LARGE_QUERIES, "queries with large results")
         self._sensors = limits.Quota(limits.MAX_QUERIED_SENSORS, "sensors in running queries")
 
     def admit_stream(self, reservations: ExitStack) -> None:
         reservations.enter_context(self._streams.reserve_units())
+
+    def admit_positions(self, reservations: ExitStack, position_count: int) -> None:
+        """Admit the size of a stream, which has a position for each sensor of its links."""
+        if position_count > limits.LARGE_STREAM_SENSORS:
+            reservations.enter_context(self._large_streams.reserve_units())
 
     def admit_result(self, reservations: ExitStack, row_count: int) -> int:
         """Return how many bytes of the result may be encoded ahead of its consumer."""

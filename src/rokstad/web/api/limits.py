@@ -5,8 +5,11 @@ from contextlib import contextmanager
 
 from fastapi import HTTPException, status
 
-MAX_CONNECTIONS = 512
-MAX_STREAMS = 128
+MAX_CONNECTIONS = 1024
+MAX_STREAMS = 512
+# A stream has about 50 bytes for each sensor of its links, and its batch at least a row for each.
+MAX_LARGE_STREAMS = 128
+LARGE_STREAM_SENSORS = 4096
 MAX_QUERIES = 128
 # A query with a large result holds about 5 MB until its consumer has accepted them.
 MAX_LARGE_QUERIES = 32

@@ -1,7 +1,7 @@
 """The routes /api/v1/readings and /api/v1/stream."""
 
 from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Sequence
-from contextlib import ExitStack, aclosing
+from contextlib import AsyncExitStack, ExitStack, aclosing
 from typing import Annotated, Any, get_args
 
 import pyarrow as pa
@@ -20,8 +20,9 @@ from rokstad.delivery.schemas import (
     get_stream_schema,
 )
 from rokstad.delivery.selection import Selection, select_device
-from rokstad.delivery.serving.service import CheckpointedBatch, DeliveryService
-from rokstad.delivery.serving.workers import WorkerPool
+from rokstad.delivery.serving.service import DeliveryService
+from rokstad.delivery.serving.shared_streams import CheckpointedBatch
+from rokstad.delivery.serving.workers import MAX_INLINE_ROWS, WorkerPool
 from rokstad.delivery.snapshots import decode_snapshot
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import InvalidInputError
@@ -83,7 +84,10 @@ def create_readings_router(delivery: DeliveryService, admission: Admission) -> A
     ) -> Response:
         """The ordered stream after `cursor`, with no gap or repeat."""
         parameters = body.merge_query(request.query_params)
-        return await _answer_stream(delivery, admission, parameters, reservations, scope)
+        accepts_packed = request.headers.get(PACKING_HEADER) == PACKING_VERSION
+        return await _answer_stream(
+            delivery, admission, parameters, reservations, scope, accepts_packed=accepts_packed
+        )
 
     return router
 
@@ -180,17 +184,28 @@ async def _answer_stream(
     parameters: StreamParameters,
     reservations: ExitStack,
     scope: DamScope,
+    *,
+    accepts_packed: bool = False,
 ) -> Response:
     admission.admit_stream(reservations)
-    schema = get_stream_schema(parameters.column)
-    batches = delivery.follow_stream(parameters.build_cursor(scope.restrict_selection), schema)
-    # An invalid cursor or selection raises here, before the status line is sent.
-    first_batch = await anext(batches)
-    encoder: formats.ArrowEncoder | formats.NdjsonEncoder = formats.NdjsonEncoder()
-    if parameters.format == "arrow":
-        encoder = formats.ArrowEncoder(schema, parameters.compression)
-    chunks = _encode_stream(delivery.stream_workers, first_batch, batches, encoder)
-    return ChunkedResponse(chunks, encoder.media_type, {"X-Accel-Buffering": "no"})
+    schema, compression = get_stream_schema(parameters.column), parameters.compression
+    is_arrow = parameters.format == "arrow"
+    if accepts_packed and is_arrow and not parameters.column:
+        schema, compression = PACKED_SCHEMA, None
+    cursor = parameters.build_cursor(scope.restrict_selection)
+    batches = delivery.shared_streams.follow_stream(cursor, schema)
+    async with AsyncExitStack() as cleanup:
+        cleanup.push_async_callback(batches.aclose)
+        # An invalid cursor or selection raises here, before the status line is sent.
+        first_batch = await anext(batches)
+        admission.admit_positions(reservations, first_batch.position_count)
+        cleanup.pop_all()
+    if is_arrow:
+        chunks = _encode_arrow_stream(first_batch, batches, compression)
+    else:
+        chunks = _encode_ndjson_stream(delivery.stream_workers, first_batch, batches)
+    media_type = (formats.ArrowEncoder if is_arrow else formats.NdjsonEncoder).media_type
+    return ChunkedResponse(chunks, media_type, {"X-Accel-Buffering": "no"})
 
 
 async def _encode_result(
@@ -212,20 +227,40 @@ async def _encode_result(
     yield await workers.run_sized(encoder.encode_end, row_count=row_count)
 
 
-async def _encode_stream(
+async def _encode_arrow_stream(
+    batch: CheckpointedBatch,
+    later_batches: AsyncGenerator[CheckpointedBatch, None],
+    compression: str | None,
+) -> AsyncGenerator[formats.Chunk, None]:
+    key = "arrow", compression
+    async with aclosing(later_batches):
+        yield batch.readings.schema.serialize().to_pybytes()
+        while True:
+            if key not in batch.encodings:
+                # Even compressed, a batch takes only a few milliseconds.
+                content = formats.encode_stream_batch(batch.readings, batch.checkpoint, compression)
+                batch.encodings[key] = content
+            yield batch.encodings[key]
+            batch = await anext(later_batches)
+
+
+async def _encode_ndjson_stream(
     workers: WorkerPool,
     batch: CheckpointedBatch,
     later_batches: AsyncGenerator[CheckpointedBatch, None],
-    encoder: formats.ArrowEncoder | formats.NdjsonEncoder,
 ) -> AsyncGenerator[formats.Chunk, None]:
+    key, encoder = ("ndjson", None), formats.NdjsonEncoder()
     async with aclosing(later_batches):
         while True:
             chunks = encoder.encode_batch(batch.readings, batch.checkpoint)
-            if isinstance(encoder, formats.ArrowEncoder):
-                yield b"".join(chunks)  # Even compressed, a batch takes only a few milliseconds.
-            else:
-                async for chunk in _iterate_in_worker(workers, chunks, batch.readings.num_rows):
+            if (row_count := batch.readings.num_rows) > MAX_INLINE_ROWS:
+                # The text is five times the size of the batch, so it is not kept.
+                async for chunk in _iterate_in_worker(workers, chunks, row_count):
                     yield chunk
+            else:
+                if key not in batch.encodings:
+                    batch.encodings[key] = b"".join(chunks)
+                yield batch.encodings[key]
             batch = await anext(later_batches)
 
 
