@@ -147,3 +147,33 @@ def test_growth_and_resizing_converge(node_count, added_count, zone_count, repli
     assert {len(set(replicas.members)) for replicas in final.placements.values()} == {replica_count}
     assert not final.placement_targets
     assert len(final.etcd_nodes) in (1, 3, 5)
+
+
+def count_copied_sensors(before: Configuration, after: Configuration) -> int:
+    return sum(
+        len(before.links[link]) * len({*replicas.members} - {*before.placements[link].members})
+        for link, replicas in after.placements.items()
+    )
+
+
+@pytest.mark.parametrize(("node_count", "added_count"), [(5, 1), (7, 1), (20, 1), (20, 2), (20, 5)])
+def test_growth_copies_little_more_than_the_share_of_the_new_nodes(node_count, added_count):
+    before, total_count = build_configuration(node_count), node_count + added_count
+    added = build_nodes(range(node_count, total_count), state="joining")
+    after = converge_placement(node_changes.add_nodes(before, added))[-1]
+    share = count_stored_sensors(before).total() * added_count / total_count
+    assert count_copied_sensors(before, after) <= 1.25 * share
+    assert_balanced(after, total_count, 1.15)
+    assert_no_zone_has_a_majority(after)
+
+
+@pytest.mark.parametrize("node_count", [6, 7, 20, 21])
+def test_node_that_returns_during_its_rebuild_cancels_the_copies(node_count):
+    before = build_configuration(node_count)
+    groups, live_nodes = group_links(before.links), before.voters - {"node-05"}
+    rebuilding = node_changes.reconcile_nodes(before, groups, live_nodes, {"node-05"}, {})
+    assert any(each.leaving == "node-05" for each in rebuilding.placements.values())
+    returned = node_changes.reconcile_nodes(rebuilding, groups, before.voters, (), {})
+    assert not any(each.leaving == "node-05" for each in returned.placements.values())
+    final = converge_placement(returned)[-1]
+    assert count_copied_sensors(before, final) == 0

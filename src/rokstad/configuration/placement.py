@@ -1,13 +1,13 @@
 """Which nodes store which links. journal/032-placement.md compares the alternatives.
 
-Links are spread over a few copysets, at most one per node, so that few combinations of failures
-take a majority from any link. Losing a node moves only that node's replicas. The limit per zone
-precedes the balance of the load.
+Links are spread over a few copysets, so that few combinations of failures take a majority from any
+link. Losing a node moves only that node's replicas, and adding one only those that it gets. The
+limit per zone precedes the balance of the load.
 """
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import cycle
 from typing import NamedTuple
 
@@ -22,6 +22,8 @@ Members = tuple[str, ...]
 
 # A link moves only if staying would load a node above this multiple of the mean.
 _LOAD_TOLERANCE = 1.1
+# Growth returns to the fewest copysets if that copies at most this multiple of what it must.
+_COPY_TOLERANCE = 1.25
 
 
 class LinkGroup(NamedTuple):
@@ -70,10 +72,12 @@ def distribute_links(
     names = tuple(sorted(nodes))
     current = [_get_target(configuration, group.links[0]) for group in groups]
     is_resized = any(len(members) != configuration.replica_count for members in current)
-    if is_resized or not set(names) <= set(configuration.placement_nodes):
+    candidates = [configuration.nodes[name] for name in names]
+    if is_resized:
         planned = _assign_copysets(groups, current, _list_copysets(configuration, names))
+    elif added := set(names).difference(configuration.placement_nodes):
+        planned = _plan_growth(configuration, groups, candidates, added, dead_nodes)
     else:
-        candidates = [configuration.nodes[name] for name in names]
         planned = _substitute_nodes(groups, current, candidates, dead_nodes)
     targets = {
         link: members
@@ -175,6 +179,86 @@ def _list_copysets(configuration: Configuration, names: Sequence[str]) -> list[M
         for index in range(set_count)
     )
     return list(dict.fromkeys(copysets))
+
+
+def _plan_growth(
+    configuration: Configuration,
+    groups: Sequence[LinkGroup],
+    nodes: Sequence[NodeInfo],
+    added: set[str],
+    dead_nodes: Collection[str],
+) -> list[Members]:
+    """Give the `added` nodes their share. One that has returned keeps the replicas that it has."""
+    current = []
+    for group in groups:
+        replicas, target = (
+            configuration.placements[group.links[0]],
+            _get_target(configuration, group.links[0]),
+        )
+        returned = added.intersection(replicas.members).difference(target)
+        ranked = sorted(
+            (*target, *returned),
+            key=lambda node: (node not in replicas.members, node not in replicas.nodes, node),
+        )
+        current.append(tuple(sorted(ranked[: len(target)])))
+
+    def count_copies(planned: Sequence[Members]) -> int:
+        rows = zip(groups, current, planned, strict=True)
+        return sum(group.sensor_count * len({*new} - {*old}) for group, old, new in rows)
+
+    copysets = _list_copysets(configuration, [node.name for node in nodes])
+    regrouped = _assign_copysets(groups, current, copysets)
+    substituted = _substitute_nodes(groups, current, nodes, dead_nodes)
+    minimal = _fill_nodes(groups, substituted, nodes, added)
+    is_cheap = count_copies(regrouped) <= _COPY_TOLERANCE * count_copies(minimal)
+    return regrouped if is_cheap else minimal
+
+
+def _fill_nodes(
+    groups: Sequence[LinkGroup],
+    current: Sequence[Members],
+    nodes: Sequence[NodeInfo],
+    added: set[str],
+) -> list[Members]:
+    """Move single replicas from the most loaded nodes to `added`, while that evens the load."""
+    planned, zones = list(current), {node.name: node.zone for node in nodes}
+    limit, loads = get_zone_limit(nodes, len(current[0]) if current else 1), Counter[str]()
+    # By node: the indices of its groups.
+    indices: dict[str, list[int]] = {name: [] for name in zones}
+    for index, members in enumerate(planned):
+        _add_load(loads, members, groups[index].sensor_count)
+        for name in members:
+            indices[name].append(index)
+    set_sizes = Counter(planned)
+
+    def iterate_moves(donor: str, recipient: str) -> Iterator[tuple[bool, int, Members]]:
+        for index in indices[donor]:
+            kept = [name for name in planned[index] if name != donor]
+            if (
+                groups[index].sensor_count < loads[donor] - loads[recipient]
+                and recipient not in kept
+                and sum(zones[name] == zones[recipient] for name in kept) < limit
+            ):
+                members = tuple(sorted([*kept, recipient]))
+                yield not set_sizes[members], index, members
+
+    recipients = set(added)
+    while recipients:
+        recipient = min(recipients, key=lambda name: (loads[name], name))
+        for donor in sorted(zones.keys() - added, key=lambda name: (-loads[name], name)):
+            # A set that exists is preferred, and then the largest group.
+            if move := min(iterate_moves(donor, recipient), default=None):
+                _, index, members = move
+                set_sizes.update({planned[index]: -1, members: 1})
+                loads.update(
+                    {donor: -groups[index].sensor_count, recipient: groups[index].sensor_count}
+                )
+                indices[donor].remove(index)
+                planned[index] = members
+                break
+        else:
+            recipients.remove(recipient)
+    return planned
 
 
 def _assign_copysets(

@@ -20,10 +20,15 @@ MAX_CHANGES_PER_NODE = 6
 def advance_placements(
     configuration: Configuration, live_nodes: frozenset[str], owners: Mapping[str, str]
 ) -> Configuration:
-    """Begin the next change of links that are not at their targets; abort those of dead nodes."""
+    """Begin the next change of links that are not at their targets.
+
+    A change is aborted if it lacks live nodes, or if it no longer leads to the target.
+    """
     placements, change_counts = dict(configuration.placements), Counter[str]()
     for link, replicas in placements.items():
-        if replicas.is_changing and _can_complete_change(replicas, live_nodes):
+        target = configuration.placement_targets.get(link, replicas.next_members)
+        is_needed = replicas.joining in (None, *target) and replicas.leaving not in target
+        if replicas.is_changing and is_needed and _can_complete_change(replicas, live_nodes):
             change_counts.update(live_nodes.intersection(replicas.nodes))
         elif replicas.is_changing:
             placements[link] = replicas.abort_change()
