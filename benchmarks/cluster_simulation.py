@@ -14,6 +14,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from threadpoolctl import threadpool_limits
 
+from tests.support.simulated_cluster.archives import run_archive_seed
 from tests.support.simulated_cluster.edge import run_edge_seed
 from tests.support.simulated_cluster.random_run import run_seed
 
@@ -24,8 +25,9 @@ def main() -> int:
     parser.add_argument("--count", type=int, default=2000, help="the number of seeds")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     parser.add_argument("--edge", action="store_true", help="add an edge collector and its faults")
+    parser.add_argument("--archives", action="store_true", help="give the nodes sealed files")
     arguments = parser.parse_args()
-    run = run_edge_seed if arguments.edge else run_seed
+    run = run_edge_seed if arguments.edge else run_archive_seed if arguments.archives else run_seed
     seeds = range(arguments.first, arguments.first + arguments.count)
     totals: Counter[str] = Counter()
     failed_seeds = []

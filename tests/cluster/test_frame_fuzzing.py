@@ -9,6 +9,7 @@ import pytest
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import StateRecord
 from rokstad.replication import frames, messages
+from rokstad.storage.segment_transfer import Piece
 from tests.support.simulated_cluster.cluster import LINK, ClusterOptions, SimulatedCluster
 from tests.support.simulated_cluster.fixtures import build_block
 from tests.support.simulated_cluster.node import GATEWAY_NAME
@@ -37,8 +38,15 @@ def cluster():
 
 
 def test_parsers_accept_or_reject_mutations_of_every_message_type(cluster):
-    # Every node of this cluster stores every link, so none sends this message.
-    corpus = {messages.LinkAbsent: encode_frame(messages.LinkAbsent(1))}
+    # Every node of this cluster stores every link, and has no archive, so none sends these.
+    unsent = (
+        messages.LinkAbsent(1),
+        messages.SegmentRequest(1, 0, b"held", 5, 10),
+        messages.SegmentReply(1, [b"index"]),
+        messages.PieceRequest(1, Piece("name", ".suffix", 0), True),
+        messages.PieceReply(1, b"data"),
+    )
+    corpus = {type(message): encode_frame(message) for message in unsent}
 
     def record_frame(_sender, _recipient, frame):
         for decoder in DECODERS:

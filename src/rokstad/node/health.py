@@ -14,7 +14,7 @@ from rokstad.node.etcd.binary import find_etcd
 from rokstad.notifications.mqtt.service import MqttService
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.edge_messages import SpoolStatus
-from rokstad.storage.archiver import RESERVED_BYTES
+from rokstad.storage.files import RESERVED_BYTES
 
 
 class HealthReporter:
@@ -83,6 +83,9 @@ class HealthReporter:
                 f"is recovering {count} link(s), and waits for {', '.join(peers)}. Start each, "
                 "or if its disk is lost, run replace-node or remove-node for it with --force"
             )
+        missing_count = sum(status.backlog.missing_readings for status in statuses)
+        if count and missing_count and (text := self._data_plane.describe_repair(missing_count)):
+            return f"is recovering {count} link(s): {text}"
         return f"is recovering {count} link(s)" if count else None
 
     def _check_lease(self) -> str | None:

@@ -54,6 +54,10 @@ class MaintenanceService:
         while True:
             start_time, failure_count = loop.time(), self.archiver.failure_count
             await self._readdress_links(executor)
+            statuses = self._data_plane.get_replica_statuses()
+            self.archiver.incomplete_ends = {
+                link: status.backlog.incomplete_end for link, status in statuses.items()
+            }
             has_worked = await loop.run_in_executor(
                 executor, self.archiver.run_pass, self._context.configuration.links, time.time()
             )

@@ -70,9 +70,13 @@ class DataPlane:
 
     def get_replica_statuses(self) -> dict[str, ReplicaStatus]:
         return {link: shard.get_status() for link, shard in self._shards.items()} | {
-            link: ReplicaStatus("recovering", self._runtime.store.get_epoch(link), 0)
+            link: ReplicaStatus("recovering", self._runtime.store.get_epoch(link))
             for link in self._conflicts
         }
+
+    def describe_repair(self, missing_readings: int) -> str | None:
+        """See `RepairRate.describe_progress`."""
+        return self._transfers.rate.describe_progress(missing_readings, self._runtime.clock.now)
 
     def lock_conflicting_links(self) -> IdentityMap:
         """Return the links to readdress. They stay unused until `unlock_conflicting_links`."""
@@ -142,6 +146,7 @@ class DataPlane:
         """Run the timers. `now` is the machine's monotonic time in seconds."""
         self._runtime.advance_time(now)
         self._runtime.workers.advance_time()
+        self._transfers.advance_time()
         includes_idle = self._idle_timer.poll_expiry()
         self._side_information.advance_time(includes_idle=includes_idle)
         links = list(self._shards if includes_idle else self._active_links)

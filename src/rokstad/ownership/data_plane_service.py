@@ -63,6 +63,7 @@ class DataPlaneService:
         self.load = LoadMonitor(self.workers.get_delay)
         context.health_checks["load"] = self.load.check_load
         self._plane = DataPlane(runtime, context.configuration, context.radio_key)
+        self.describe_repair = self._plane.describe_repair
         self.counters = runtime.counters
         self.drained_seconds = runtime.drained_seconds
         self.owned_links: dict[str, events.OwnedLink] = {}

@@ -11,6 +11,7 @@ from rokstad.ownership.worker_messages import Failure
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch, Limits
 from rokstad.protocol.records import LinkSummary, Record
+from rokstad.replication.progress import RepairBacklog
 from rokstad.series.branches import BranchRecorder
 from rokstad.series.view import SeriesView
 
@@ -56,11 +57,11 @@ class OwnedLink:
 
 @dataclass(frozen=True, slots=True)
 class ReplicaStatus:
-    """A local replica. `missing_readings` counts those that repair is known to have to copy."""
+    """A local replica."""
 
     state: Literal["recovering", "recovered", "handing_over"]
     epoch: Epoch
-    missing_readings: int
+    backlog: RepairBacklog = field(default_factory=RepairBacklog)
     # The silent peers without which a recovering replica cannot recover.
     awaited_peers: tuple[str, ...] = ()
 

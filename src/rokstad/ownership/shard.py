@@ -12,6 +12,7 @@ from rokstad.protocol.link import LinkConfig
 from rokstad.replication import messages
 from rokstad.replication.replica import Replica, answer_block_request, answer_summary_request
 from rokstad.replication.replica_removal import ReplicaRemoval
+from rokstad.replication.segment_copy import answer_piece_request, answer_segment_request
 from rokstad.replication.transfers import TransferScheduler
 
 
@@ -53,11 +54,11 @@ class Shard:
     def get_status(self) -> ReplicaStatus:
         if self.replica is None:
             epoch = self._context.runtime.store.get_epoch(self._context.link)
-            return ReplicaStatus("handing_over", epoch, 0)
+            return ReplicaStatus("handing_over", epoch)
         return ReplicaStatus(
             "recovered" if self.replica.is_recovered else "recovering",
             self.replica.promise.epoch,
-            self.replica.repairer.missing_readings,
+            self.replica.repairer.get_backlog(),
             self.replica.repairer.list_awaited_peers(),
         )
 
@@ -122,6 +123,10 @@ class Shard:
         elif context.runtime.configuration_freshness is Freshness.UNCHECKED:
             # Its vote could complete a quorum of a replica set that has been replaced.
             context.runtime.counters["unchecked_configuration_drops"] += 1
+        elif type(message) is messages.PieceRequest:
+            answer_piece_request(context, node, message)
+        elif type(message) is messages.SegmentRequest:
+            answer_segment_request(context, node, message)
         elif self.replica:
             self._route_member_message(self.replica, node, message)
         elif isinstance(message, messages.SummaryRequest):
@@ -184,7 +189,7 @@ class Shard:
                 replica.receive_epoch_query(node, message)
             case messages.SummaryRequest():
                 replica.receive_summary_request(node, message)
-            case messages.SummaryReply() | messages.LinkAbsent() | messages.BlockReply():
+            case _ if isinstance(message, messages.RepairReply):
                 self._context.runtime.repair_requests.receive_reply(node, message)
             case messages.RepairHint():
                 for source in message.sources:

@@ -17,6 +17,7 @@ from rokstad.replication.comparison import SummaryPage, SummaryQuery
 from rokstad.replication.epochs import EPOCH_FIELD_LIMIT
 from rokstad.storage.batches import PackedRecord
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND
+from rokstad.storage.segment_transfer import Piece
 
 CHANNEL = "collection"
 MAX_REQUEST_RANGES = 4096
@@ -128,12 +129,13 @@ class SummaryRequest(_BulkMessage, frozen=True, tag=9):
 
 
 class SummaryReply(_BulkMessage, frozen=True, tag=10):
-    """What a replica has on disk."""
+    """What a replica has on disk. It has no segment with a second from `sealed_end` on."""
 
     request_id: int
     promised: Epoch
     is_recovered: bool
     page: SummaryPage
+    sealed_end: _Second
 
 
 class LinkAbsent(_BulkMessage, frozen=True, tag=30):
@@ -184,6 +186,38 @@ class BlockReply(_BulkMessage, frozen=True, tag=13):
     is_history: bool
     is_recovered: bool
     chunks: list[LogChunk] = []
+
+
+class SegmentRequest(_BulkMessage, frozen=True, tag=50):
+    """Asks for segments with seconds of `[start, end)`. `held` is the sender's `Period.covered`."""
+
+    request_id: int
+    period_start: _Second
+    held: bytes
+    start: _Second
+    end: _Second
+
+
+class SegmentReply(_BulkMessage, frozen=True, tag=51):
+    """See `storage.segment_transfer.offer_segments`."""
+
+    request_id: int
+    offers: list[bytes]
+
+
+class PieceRequest(_BulkMessage, frozen=True, tag=52):
+    """See `storage.segment_transfer.read_piece`."""
+
+    request_id: int
+    piece: Piece
+    verifies: bool
+
+
+class PieceReply(_BulkMessage, frozen=True, tag=53):
+    """`data` is empty if the segment is damaged or has been replaced."""
+
+    request_id: int
+    data: bytes
 
 
 class SideBlocks(_Message, frozen=True, tag=14):
@@ -289,10 +323,14 @@ NodeMessage = (
     | RepairHint
     | BlockRequest
     | BlockReply
+    | SegmentRequest
+    | SegmentReply
+    | PieceRequest
+    | PieceReply
     | SideBlocks
     | GatewayStalled
 )
-RepairReply = SummaryReply | LinkAbsent | BlockReply
+RepairReply = SummaryReply | LinkAbsent | BlockReply | SegmentReply | PieceReply
 GatewayRequest = OwnerQuery | TickBatch
 GatewayReply = OwnerReport | TickReply
 Message = NodeMessage | GatewayRequest | GatewayReply

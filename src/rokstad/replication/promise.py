@@ -25,6 +25,10 @@ class Promise:
     def merge_epoch(self, epoch: Epoch) -> None:
         self.epoch = merge_epochs(self.epoch, epoch)
 
+    def sync_identities(self, callback: WriteCallback) -> None:
+        """Write the promise and the identities of the addresses, before a `FileOperation`."""
+        self._context.runtime.disk.submit_write(self._context.link, (), self.epoch, callback)
+
     def sync_records(
         self, records: Sequence[PackedRecord], callback: WriteCallback, delay_seconds: float = 0.0
     ) -> None:

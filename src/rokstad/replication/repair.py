@@ -16,6 +16,7 @@ from collections.abc import Callable
 from rokstad.configuration.model import Freshness
 from rokstad.replication import messages
 from rokstad.replication.merges import Merge, Merger
+from rokstad.replication.progress import RepairBacklog
 from rokstad.replication.promise import Promise
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer
@@ -50,6 +51,8 @@ class Repairer:
         self._transfers = transfers
         self._clock = context.runtime.clock
         self._scheduled_peers: set[str] = set()
+        # Those of them that are scheduled only for a periodic check.
+        self._periodic_peers: set[str] = set()
         self._anti_entropy_count = 0
         self._anti_entropy_time = math.inf
         self._schedule_anti_entropy(_MIN_ANTI_ENTROPY_SECONDS)
@@ -64,13 +67,13 @@ class Repairer:
     def is_idle(self) -> bool:
         """Whether `advance_time` has no short timeout to run."""
         merger = self._merger
-        is_waiting = not merger.merges and all(map(merger.is_busy, self._scheduled_peers))
+        is_waiting = not merger.is_active and all(map(merger.is_busy, self._scheduled_peers))
         return self._has_merged_peers and is_waiting
 
-    @property
-    def missing_readings(self) -> int:
-        """A lower bound of the readings that the merges in progress have yet to copy."""
-        return self._merger.missing_readings
+    def get_backlog(self) -> RepairBacklog:
+        """Return what the merges in progress have yet to copy."""
+        merger = self._merger
+        return RepairBacklog(merger.count_missing_readings(), merger.find_incomplete_end())
 
     def list_awaited_peers(self) -> tuple[str, ...]:
         """Return the peers that have been silent during a recovery in progress."""
@@ -101,6 +104,7 @@ class Repairer:
         if self.is_idle:
             self._request_timer.restart_interval()
         self._schedule_anti_entropy(_MIN_ANTI_ENTROPY_SECONDS)
+        self._periodic_peers.clear()
         is_local = peer == self._context.runtime.name
         self._scheduled_peers.update(self._context.list_peers() if is_local else (peer,))
 
@@ -109,14 +113,16 @@ class Repairer:
         for peer in peers:
             if not self._merger.is_busy(peer):
                 self._scheduled_peers.discard(peer)
-                self._merger.start_merge(peer)
+                is_periodic = self._has_merged_peers and peer in self._periodic_peers
+                self._periodic_peers.discard(peer)
+                self._merger.start_merge(peer, is_periodic=is_periodic)
 
     def advance_time(self) -> None:
         if self._context.runtime.configuration_freshness is Freshness.UNCHECKED:
             # Replies are dropped until then.
             self._start_time = self._clock.now
             return
-        if self._merger.merges:
+        if self._merger.is_active:
             self._merger.advance_time()
         if self._clock.now >= self._anti_entropy_time:
             self._start_anti_entropy()
@@ -181,7 +187,9 @@ class Repairer:
         # A former member repeats its hint for as long as it has data to hand over.
         self._scheduled_peers.intersection_update(peers)
         if peers:
-            self._scheduled_peers.add(peers[self._anti_entropy_count % len(peers)])
+            peer = peers[self._anti_entropy_count % len(peers)]
+            self._periodic_peers |= {peer} - self._scheduled_peers
+            self._scheduled_peers.add(peer)
 
     def _schedule_anti_entropy(self, interval_seconds: float) -> None:
         self._anti_entropy_seconds = interval_seconds

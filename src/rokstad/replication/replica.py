@@ -25,7 +25,8 @@ def answer_summary_request(
     page = answer_query(context.get_local_summary(), request.query)
     promised = replica.promise.epoch if replica else NO_EPOCH
     is_recovered = replica is not None and replica.is_recovered
-    reply = messages.SummaryReply(request.request_id, promised, is_recovered, page)
+    sealed_end = context.runtime.store.archive.get_sealed_end(context.link)
+    reply = messages.SummaryReply(request.request_id, promised, is_recovered, page, sealed_end)
     context.send_message(peer, reply)
 
 

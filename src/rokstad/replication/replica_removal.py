@@ -5,7 +5,7 @@ from functools import partial
 from rokstad.replication import messages
 from rokstad.replication.comparison import apply_page, build_query
 from rokstad.replication.coverage import find_missing_metadata
-from rokstad.replication.merges import find_missing_records
+from rokstad.replication.missing import find_missing_records
 from rokstad.replication.request_window import RepairRequest
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import RetryTimer

@@ -3,6 +3,7 @@
 import functools
 import shutil
 from collections.abc import Collection, Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -10,7 +11,13 @@ import msgspec
 from rokstad.protocol.ranges import subtract_ranges
 from rokstad.storage.buffer import ReadBuffer
 from rokstad.storage.catalog import Catalog, derive_directory_name
-from rokstad.storage.coverage import HOUR_SECONDS, Coverage, pack_coverage, unpack_coverage
+from rokstad.storage.coverage import (
+    HOUR_SECONDS,
+    MIN_SECOND,
+    Coverage,
+    pack_coverage,
+    unpack_coverage,
+)
 from rokstad.storage.errors import DamagedDataError, translate_os_errors
 from rokstad.storage.files import ARCHIVE_DIRECTORY, STAGING_DIRECTORY, create_directory
 from rokstad.storage.segment import (
@@ -76,6 +83,10 @@ class Archive:
         catalog = self._catalogs.get(link)
         return list(catalog.segments.values()) if catalog else []
 
+    def get_sealed_end(self, link: str) -> int:
+        """Return the end of the period of the link's newest segment."""
+        return max((segment.end for segment in self.list_link_segments(link)), default=MIN_SECOND)
+
     def detach_link(self, link: str) -> None:
         """Remove `link` from the archive, in a time that does not depend on its size."""
         if catalog := self._catalogs.get(link):
@@ -104,11 +115,15 @@ class Archive:
         self, catalog: Catalog, segment: Segment, addresses: Collection[int]
     ) -> Iterator[SegmentRollups]:
         """Like `SegmentReader.read_rollups`. It ends early if compaction replaces the segment."""
+        if addresses:
+            with self.detect_damage(catalog, segment):
+                yield from self.open_reader(catalog, segment).read_rollups(addresses)
+
+    @contextmanager
+    def detect_damage(self, catalog: Catalog, segment: Segment) -> Iterator[None]:
+        """Record a `DamagedDataError` of the body. Suppress it if `segment` has been replaced."""
         try:
-            if addresses:
-                yield from self._open_reader(catalog.directory, segment.name).read_rollups(
-                    addresses
-                )
+            yield
         except DamagedDataError:
             if self.record_damage(catalog, segment):
                 raise
@@ -120,11 +135,8 @@ class Archive:
     def verify_segment(self, segment: Segment, now: float) -> None:
         """Read every byte of `segment` from the disk. Damage is recorded, then raised."""
         catalog = self.get_catalog(segment.link)
-        try:
+        with self.detect_damage(catalog, segment):
             SegmentReader(catalog.directory, segment.name).verify_files()
-        except DamagedDataError:
-            if self.record_damage(catalog, segment):
-                raise
         catalog.update_segment(
             segment.name, lambda current: msgspec.structs.replace(current, verified_at=now)
         )

@@ -23,13 +23,13 @@ from rokstad.storage.catalog import Catalog
 from rokstad.storage.coverage import (
     DAY_SECONDS,
     HOUR_SECONDS,
+    MIN_SECOND,
     Coverage,
     SensorRange,
     subtract_coverage,
     unpack_coverage,
 )
 from rokstad.storage.errors import (
-    DiskFullError,
     StorageError,
     translate_os_errors,
 )
@@ -37,6 +37,7 @@ from rokstad.storage.files import (
     ARCHIVE_DIRECTORY,
     DROPPED_DIRECTORY,
     create_staging_directory,
+    require_free_space,
     sync_path,
 )
 from rokstad.storage.segment import Tile
@@ -48,8 +49,6 @@ from rokstad.storage.tier_set import MAX_PERIOD_SECONDS
 
 # Metadata entries lie between block entries, so deleting them alone rewrites most pages of the log.
 _MAX_METADATA_BYTES = 1 << 20
-# Compaction leaves this much space to the log, so that it cannot cause a write to fail.
-RESERVED_BYTES = 64 << 20
 # A tier set usually has a fiftieth of the size of its sources.
 _MIN_SEGMENT_BYTES_PER_TIER_BYTE = 10
 
@@ -67,6 +66,8 @@ class Archiver:
         if store.directory is None:
             raise ValueError("store must have a directory, got None")
         self.failure_count = 0
+        # By link: repair is copying segments before this second, which would outdate its tiers.
+        self.incomplete_ends: Mapping[str, int] = {}
         self._store = store
         self._directory = store.directory
         self._stop_event = threading.Event()
@@ -178,7 +179,9 @@ class Archiver:
         if compaction is None:
             return False
         period, sources = compaction
-        self._require_space("compaction", sum(source.byte_count for source in sources))
+        require_free_space(
+            self._directory, "compaction", sum(source.byte_count for source in sources)
+        )
         merged = LinkSummary(states=self._store.get_states(link))
         merge_coverage(merged, unpack_coverage(*(source.coverage for source in sources)))
 
@@ -202,7 +205,8 @@ class Archiver:
                 plans += self._tier_planner.list_plans(link, sensors, now)
         written_seconds = 0
         for plan in sorted(plans, key=attrgetter("period"), reverse=True):
-            if written_seconds < MAX_PERIOD_SECONDS:
+            is_complete = plan.period[0] >= self.incomplete_ends.get(plan.link, MIN_SECOND)
+            if is_complete and written_seconds < MAX_PERIOD_SECONDS:
                 with self.isolate_failure(plan.link):
                     self._add_tier_set(plan, now)
                     written_seconds += plan.period[1] - plan.period[0]
@@ -210,18 +214,14 @@ class Archiver:
 
     def _add_tier_set(self, plan: TierPlan, now: float) -> None:
         source_bytes = sum(source.byte_count for source in plan.sources)
-        self._require_space("a tier set", source_bytes // _MIN_SEGMENT_BYTES_PER_TIER_BYTE)
+        byte_count = source_bytes // _MIN_SEGMENT_BYTES_PER_TIER_BYTE
+        require_free_space(self._directory, "a tier set", byte_count)
         archive = self._store.archive
         if catalog := archive.find_catalog(plan.link):
             with create_staging_directory(self._directory) as directory:
                 steps = write_tier_set(self._store, directory, plan, now)
                 tier_set = run_all_steps(steps, self._raise_if_stopped)
                 archive.tiers.install_tier_set(catalog, tier_set, directory)
-
-    def _require_space(self, purpose: str, byte_count: int) -> None:
-        required_bytes = RESERVED_BYTES + byte_count
-        if (free_bytes := shutil.disk_usage(self._directory).free) < required_bytes:
-            raise DiskFullError(f"{purpose} is postponed: {required_bytes=}, {free_bytes=}")
 
     def _raise_if_stopped(self) -> None:
         if self._stop_event.is_set():

@@ -4,7 +4,7 @@ import errno
 import functools
 import io
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -68,13 +68,20 @@ def read_document(path: Path, expected_version: int, value_type: type[_Value]) -
     """Return the value that `write_document` wrote. `value_type` must fit earlier versions too."""
     with open_stored_file(path) as file:
         frame = file.read()
+    return decode_document(frame, path, expected_version, value_type)
+
+
+def decode_document(
+    frame: bytes, origin: Path | str, expected_version: int, value_type: type[_Value]
+) -> _Value:
+    """Return the value of `encode_document`. An error's message names `origin`."""
     try:
         version, value = msgspec.msgpack.decode(strip_checksum(frame), type=tuple[int, msgspec.Raw])
         if not 1 <= version <= expected_version:
-            raise UnsupportedFormatError(path, version, expected_version)
+            raise UnsupportedFormatError(origin, version, expected_version)
         return msgspec.msgpack.decode(value, type=value_type)
     except (DamagedDataError, msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise DamagedDataError(f"{path}: {error}") from error
+        raise DamagedDataError(f"{origin}: {error}") from error
 
 
 @contextmanager
@@ -163,14 +170,19 @@ def read_verified_ranges(
             parts.append(data[part_start - start : part_end - start])
             for index in range(part_start // EXTENT_BYTES, -(-part_end // EXTENT_BYTES)):
                 extents[index] = data[index * EXTENT_BYTES - start :][:EXTENT_BYTES]
+    if not verify_extents(checksums, extents):
+        raise DamagedDataError(f"{file.name}: checksum mismatch from offset {ranges[0][0]} on")
+    return parts
+
+
+def verify_extents(checksums: FileChecksums, extents: Mapping[int, memoryview]) -> bool:
+    """Return whether `extents`, by their index in the file, match `checksums`."""
     # An extent that is followed by its adjusted CRC leaves the running CRC at `_CRC_RESIDUE`.
     chain: list[bytes | memoryview] = []
     for index, extent in extents.items():
         checksum = checksums.extents[index] ^ _compute_crc_adjustment(len(extent))
         chain += extent, checksum.to_bytes(_CHECKSUM_BYTES, "little")
-    if zlib.crc32(b"".join(chain), _CRC_RESIDUE) != _CRC_RESIDUE:
-        raise DamagedDataError(f"{file.name}: checksum mismatch from offset {ranges[0][0]} on")
-    return parts
+    return zlib.crc32(b"".join(chain), _CRC_RESIDUE) == _CRC_RESIDUE
 
 
 @functools.lru_cache(maxsize=256)

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 import sys
 import tempfile
 from collections.abc import Iterable, Iterator
@@ -9,7 +10,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
-from rokstad.storage.errors import StorageError
+from rokstad.storage.errors import DiskFullError, StorageError
 
 ARCHIVE_DIRECTORY = "archive"
 DROPPED_DIRECTORY = "dropped"
@@ -20,6 +21,8 @@ TIERS_DIRECTORY = "tiers"
 STORE_DIRECTORY = "store"
 # Beside it: backups of the records whose addresses were reassigned after a restore.
 SUPERSEDED_DIRECTORY = "superseded"
+# Background work leaves this much space to the log, so that it cannot cause a write to fail.
+RESERVED_BYTES = 64 << 20
 
 
 def sync_descriptor(descriptor: int) -> None:
@@ -52,6 +55,13 @@ def create_directory(path: Path) -> None:
         create_directory(path.parent)
         path.mkdir(exist_ok=True)
         sync_path(path.parent)
+
+
+def require_free_space(directory: Path, purpose: str, byte_count: int) -> None:
+    """Raise `DiskFullError` unless `byte_count` bytes fit beside `RESERVED_BYTES`."""
+    required_bytes = RESERVED_BYTES + byte_count
+    if (free_bytes := shutil.disk_usage(directory).free) < required_bytes:
+        raise DiskFullError(f"{purpose} is postponed: {required_bytes=}, {free_bytes=}")
 
 
 def lock_directory(directory: Path) -> BinaryIO:

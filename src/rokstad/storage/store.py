@@ -194,14 +194,12 @@ class Store:
         self._build_summary(link)
         return True
 
-    def write_lost_period(self, link: str, start: int, data: bytes) -> bool:
-        """Sync lost ranges, encoded as in `Period.lost`. Return False if `link` is not stored."""
+    def write_lost_period(self, link: str, start: int, data: bytes) -> None:
+        """Sync lost ranges, which are encoded as the `Period.lost` from second `start` on."""
+        entries = [MetadataEntry(link, NO_EPOCH, [], {start: data})]
         with self._write_lock:
-            if is_stored := link in self._links:
-                entries = [MetadataEntry(link, NO_EPOCH, [], {start: data})]
-                self.log.append_entries(entries)
-                self._apply_entries(entries)
-            return is_stored
+            self.log.append_entries(entries)
+            self._apply_entries(entries)
 
     def import_segment_files(self, directory: Path) -> list[Path]:
         """Store the alarm log files of the store in `directory` as chunks, and return the paths."""

@@ -14,11 +14,12 @@ from rokstad.ownership.data_plane import DataPlane
 from rokstad.ownership.owner import Owner
 from rokstad.ownership.runtime import NodeRuntime
 from rokstad.ownership.workers import RemoteObject, WorkerPool
-from rokstad.protocol.records import Block, Record
+from rokstad.protocol.records import Block, LostRange, Record
 from rokstad.replication.coverage import list_sensor_ranges
-from rokstad.replication.disk import DiskOperation, WriteOperation
+from rokstad.replication.disk import DiskOperation, FileOperation, WriteOperation
 from rokstad.replication.timers import Clock
 from rokstad.storage.batches import unpack_records
+from rokstad.storage.coverage import subtract_coverage
 from rokstad.storage.errors import DiskFullError
 from rokstad.storage.store import Store
 from rokstad.storage.summary import list_metadata_records
@@ -211,15 +212,37 @@ class SimulatedNode(Process):
             self.plane.finish_disk_operation(operation)
 
     def _execute_operation(self, operation: DiskOperation) -> None:
+        if isinstance(operation, FileOperation) and operation.is_write:
+            self._write_files(operation)
+            return
         written = operation.records if isinstance(operation, WriteOperation) else {}
         if written and self.is_disk_full:
             operation.errors = {link: DiskFullError("full") for link, _ in operation.callbacks}
             return
         operation.execute_on(self.store)
-        assert not operation.errors, operation.errors
+        self._check_errors(operation)
         self._history.events += [
             Sync(link, self.name, unpack_records(written[link])) for link in written
         ]
+
+    def _write_files(self, operation: FileOperation) -> None:
+        """Record what the operation has added to the store, as that reads back."""
+        link, store = operation.link, self.store
+        # Deleting an incomplete copy needs no space.
+        if self.is_disk_full and operation.function.__name__ != "delete_segments":
+            operation.errors = {link: DiskFullError("full")}
+            return
+        previous = store.get_summary(link)
+        operation.execute_on(store)
+        self._check_errors(operation)
+        current = store.get_summary(link)
+        covered = list_sensor_ranges(subtract_coverage(current.covered, previous.covered))
+        lost = list_sensor_ranges(subtract_coverage(current.lost, previous.lost))
+        records = [*store.read_blocks(link, covered), *(LostRange(*each) for each in lost)]
+        self._history.events.append(Sync(link, self.name, records))
+
+    def _check_errors(self, operation: DiskOperation) -> None:
+        assert not operation.errors, operation.errors
 
     def _handle_event(self, event: events.Event) -> None:
         match event:
