@@ -1,16 +1,19 @@
 """A group's short-term model, fitted to its recent means."""
 
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
 
-from rokstad.arrays import BoolArray, FloatArray, IntArray, kernel
+from rokstad.arrays import BoolArray, FloatArray, IntArray, kernel, shared_function
 from rokstad.drift.factors import MIN_GROUP_SIZE, compute_components, compute_noise_edge
 
 # The newest rows are not learned from, so that a departure is reported before it is learned.
 GUARD_ROWS = 9
 # A sensor's level is the median of this many of its rows.
 LEVEL_ROWS = 18
+# The levels are measured again after this many rows.
+LEVEL_PERIOD_ROWS = 6
 # The usual distance in rows between a level's median row and the rows that it is compared with.
 LEVEL_AGE_ROWS = 24
 # The standard deviation of rounding, in quantizer steps. It does not average out in a still field.
@@ -25,6 +28,8 @@ _GAIN_PRIOR_STEPS = 3.0
 _COMMON_PRIOR_STEPS = 10.0
 # The least ratio of a sensor's noise to its signal, which keeps the estimate well-conditioned.
 _MIN_NOISE_RATIO = 1e-5
+
+_Values = TypeVar("_Values", float, FloatArray)
 
 
 @dataclass
@@ -49,10 +54,11 @@ class Baseline:
         _update_levels(rows, values - factors @ self.loadings.T, self.levels, self.level_rows)
 
 
-def compute_age_ratios(age_rows: FloatArray) -> FloatArray:
+@shared_function
+def compute_age_ratios(age_rows: _Values) -> _Values:
     """Return the ratios to the usual noise of residuals whose levels are `age_rows` old."""
     ages = age_rows / LEVEL_AGE_ROWS
-    ratios: FloatArray = np.maximum(np.sqrt(ages), _TREND_FRACTION * ages).clip(min=1.0)
+    ratios: _Values = np.maximum(np.maximum(np.sqrt(ages), _TREND_FRACTION * ages), 1.0)
     return ratios
 
 

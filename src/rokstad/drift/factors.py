@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.linalg import eigh
 
-from rokstad.arrays import BoolArray, FloatArray, inline_kernel, kernel
+from rokstad.arrays import BoolArray, FloatArray, inline_kernel, kernel, shared_function
 
 # With fewer sensors, a disagreement cannot be attributed to one of them.
 MIN_GROUP_SIZE = 3
@@ -44,10 +44,11 @@ def estimate_factors(deviations: FloatArray, loadings: FloatArray, scales: Float
     factors = np.zeros((len(deviations), loadings.shape[1]))
     estimate = Estimate(factors, np.empty(scales.shape), np.empty(scales.shape))
     deviations, loadings, scales = map(np.ascontiguousarray, (deviations, loadings, scales))
-    _estimate_rows(deviations, loadings, scales, *estimate)
+    estimate_rows(deviations, loadings, scales, *estimate)
     return estimate
 
 
+@shared_function
 def count_tolerated_outliers(sensor_count: int) -> int:
     """Return how many sensors can depart individually: a fifth, or a minority of up to three."""
     return max(sensor_count // 5, min((sensor_count - 1) // 2, 3))
@@ -55,12 +56,25 @@ def count_tolerated_outliers(sensor_count: int) -> int:
 
 def compute_bulk_scores(scores: FloatArray) -> FloatArray:
     """Return each row's largest score magnitude after the tolerated outliers, or 0 for too few."""
-    magnitudes = np.sort(np.abs(scores), axis=1)
-    bulk_scores = np.zeros(len(scores))
-    for row, count in enumerate(np.isfinite(magnitudes).sum(axis=1).tolist()):
-        if count >= MIN_GROUP_SIZE:
-            bulk_scores[row] = magnitudes[row, count - 1 - count_tolerated_outliers(count)]
-    return bulk_scores
+    return np.array([compute_bulk_score(row) for row in np.ascontiguousarray(scores)])
+
+
+@kernel
+def compute_bulk_score(scores: FloatArray) -> float:
+    """Like `compute_bulk_scores`, for one row."""
+    count = 0
+    for score in scores:
+        count += abs(score) < math.inf  # Reassociation can make `isfinite` always true.
+    # The greatest magnitudes in descending order.
+    largest = np.zeros(count_tolerated_outliers(count) + 1 if count >= MIN_GROUP_SIZE else 0)
+    for score in scores:
+        position = len(largest)
+        while position and largest[position - 1] < abs(score) < math.inf:
+            position -= 1
+            if position + 1 < len(largest):
+                largest[position + 1] = largest[position]
+            largest[position] = abs(score)
+    return largest[-1] if len(largest) else 0.0
 
 
 def compute_row_medians(values: FloatArray, is_valid: BoolArray) -> FloatArray:
@@ -88,7 +102,7 @@ def compute_noise_edge(matrix: FloatArray) -> float:
 
 
 @kernel
-def _estimate_rows(
+def estimate_rows(
     deviations: FloatArray,
     loadings: FloatArray,
     scales: FloatArray,
@@ -96,6 +110,7 @@ def _estimate_rows(
     scores: FloatArray,
     variances: FloatArray,
 ) -> None:
+    """Fill the last three arrays with the result of `estimate_factors`."""
     sensor_count, rank = loadings.shape
     covariance, gain = np.empty((rank, rank)), np.empty(rank)
     # -1 for a sensor that the estimate includes, and 1 for any other.

@@ -202,21 +202,25 @@ class SensorGroup:
         detector = self.detector
         has_advanced = newest_row // _CATCH_UP_ROWS > self.newest_row // _CATCH_UP_ROWS
         self.newest_row = newest_row
-        self._follow_installations(int(window.rows.max(initial=newest_row)))
-        values, ranges = self._compute_learnable_means(), self._short_ranges
-        detector.evaluate_rows(window, values, self.short.is_modified, newest_row)
+        if self.installations.has_changes:
+            self._follow_installations(int(window.rows.max(initial=newest_row)))
+        slots = window.slots[self.short.is_modified[window.slots]]
+        self.short.is_modified[slots] = False
+        modified = Window(slots, self.short.rows[slots])
+        detector.evaluate_rows(window, modified, self._compute_learnable_means(slots), newest_row)
         yield self._list_sudden_candidates()
-        if self._short_ranges is not ranges:
-            values = self._compute_learnable_means()
-        baseline, was_judged = detector.baseline, detector.is_judged.copy()
-        if detector.update_model(window, values, newest_row):
+        if detector.is_update_due(newest_row):
+            baseline, was_judged = detector.baseline, detector.is_judged.copy()
+            values = self._compute_learnable_means(np.arange(self.short.capacity))
+            detector.update_model(window, values, newest_row)
             for column in np.flatnonzero(was_judged & ~detector.is_judged).tolist():
                 candidate = Candidate(self.sensors[column].address, 0, False)
                 if reference := self.build_reference(candidate, baseline):
                     self.dropped_references.append(reference)
             yield self._list_sudden_candidates()
         if has_advanced and (row := detector.find_common_shift(window, newest_row)) is not None:
-            yield self._list_shifted_candidates(values[window.slots[window.rows < row]], row)
+            past = self._compute_learnable_means(window.slots[window.rows < row])
+            yield self._list_shifted_candidates(past, row)
 
     def _follow_installations(self, row: int) -> None:
         """Apply the changes of device up to `row`. A replacing instrument is learned anew."""
@@ -233,18 +237,18 @@ class SensorGroup:
         end = (row + 1) * table.row_seconds
         return self.installations.compute_steps(end - table.capacity * table.row_seconds, end)
 
-    def _compute_learnable_means(self) -> FloatArray:
-        """Return the short means by slot, without departures and replaced instruments."""
+    def _compute_learnable_means(self, slots: IntArray) -> FloatArray:
+        """Return the short means of `slots`, without departures and replaced instruments."""
         table = self.short
-        values = table.compute_means()
-        if self._short_ranges.size:
-            values[_mark_ranges(table, self._short_ranges)] = np.nan
-        if self._instrument_ids.any():
-            ids = self.installations.compute_instrument_ids(table.rows, table.row_seconds)
+        values = table.compute_learnable_means(slots, self._short_ranges)
+        if self.installations.has_changes and self._instrument_ids.any():
+            ids = self.installations.compute_instrument_ids(table.rows[slots], table.row_seconds)
             values[ids != self._instrument_ids] = np.nan
         return values
 
     def _list_sudden_candidates(self) -> list[Candidate]:
+        if not self.detector.has_onsets:
+            return []
         candidates = self._list_candidates(self.detector.onsets, is_shared=False)
         if self.detector.disturbed_row > self.newest_row - GUARD_ROWS:
             candidates += self._list_candidates(self.detector.shared_onsets, is_shared=True)

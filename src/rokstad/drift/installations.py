@@ -65,6 +65,8 @@ class GroupInstallations:
             for sensor in each[1:]
             if is_new_instrument(sensor)
         ]
+        # Whether any column has several installations.
+        self.has_changes = any(len(each) > 1 for each in series)
 
     def count_in_service(self, second: int) -> int:
         """Return how many sensors belong to the group at `second`."""

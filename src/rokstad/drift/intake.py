@@ -1,19 +1,20 @@
 """Conversion of verified blocks to the means of their groups. Each second counts once."""
 
 from bisect import bisect_right
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Iterable, Sequence
-from operator import itemgetter
+from operator import attrgetter, itemgetter
+from typing import NamedTuple
 
 import numpy as np
 
-from rokstad.codec.packing import unpack_symbols
-from rokstad.codec.quantizer import reconstruct_values
 from rokstad.drift.group import SHORT_ROW_SECONDS, SensorGroup
 from rokstad.drift.means import MeanTable
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 from rokstad.protocol.records import Block, Record
-from rokstad.protocol.validity import Validity, get_validity
+from rokstad.protocol.validity import get_validity
+from rokstad.protocol.value_batches import ValueBatch, decode_blocks
 from rokstad.series.reads import SeriesStore
 from rokstad.series.register import get_installed_range
 from rokstad.storage.coverage import Coverage, SensorRange, clip_ranges
@@ -24,30 +25,44 @@ _MAX_QUEUED_BLOCKS = 2000
 _RECENT_BLOCKS_PER_SENSOR = 3
 
 
+class _Installation(NamedTuple):
+    """It supplies the seconds `[start, end)`, and every value in `(lower, upper)` is valid."""
+
+    sensor: SensorInfo
+    group: SensorGroup
+    column: int
+    start: int
+    end: int
+    lower: float
+    upper: float
+    # The seconds that it has added to the tables.
+    covered: list[Range]
+
+
 class BlockIntake:
     """Queues blocks, adds them to the tables of their groups, and tracks each group's progress."""
 
     def __init__(self, groups: Sequence[SensorGroup]) -> None:
-        # The blocks of one queue are converted together.
-        self._queues: dict[tuple[SensorGroup, float, Validity], list[Block]] = defaultdict(list)
-        self._queue_of = {
-            sensor.address: self._queues[group, sensor.error_bound, get_validity(sensor)]
+        self._queue: list[Block] = []
+        # By address.
+        self._installations = {
+            sensor.address: _Installation(
+                sensor,
+                group,
+                group.columns[sensor.address],
+                *get_installed_range(sensor),
+                *get_validity(sensor).compute_inner_range(),
+                [],
+            )
             for group in groups
             for sensor in group.installations.sensors
         }
-        self._periods = {
-            sensor.address: get_installed_range(sensor)
-            for group in groups
-            for sensor in group.installations.sensors
-        }
-        self._covered: Coverage = {address: [] for address in self._queue_of}
         # The ends and the senders are by column.
         self._ends = {group: [0] * len(group.sensors) for group in groups}
         self._senders: dict[SensorGroup, deque[int]] = {
             group: deque(maxlen=_RECENT_BLOCKS_PER_SENSOR * len(group.sensors)) for group in groups
         }
-        self._queued_count = 0
-        self._newest_end: int | None = None
+        self._newest_end = 0
 
     def load_means(self, store: SeriesStore, covered: Coverage) -> None:
         """Fill the empty tables with the newest of the `covered` ranges of `store`."""
@@ -55,7 +70,7 @@ class BlockIntake:
             ends = self._ends[group]
             for sensor in group.installations.sensors:
                 if ranges := covered.get(sensor.address):
-                    self._covered[sensor.address] = list(ranges)
+                    self._installations[sensor.address].covered[:] = ranges
                     column = group.columns[sensor.address]
                     ends[column] = max(ends[column], _find_progress(ranges))
             if end := max(ends):
@@ -77,33 +92,27 @@ class BlockIntake:
                 for address in (sensor.address for sensor in group.installations.sensors)
                 for gap in subtract_ranges(
                     clip_ranges(covered.get(address, ()), horizon, newest_end),
-                    self._covered[address],
+                    self._installations[address].covered,
                 )
             ]
         return missing
 
     def queue_blocks(self, records: Iterable[Record]) -> bool:
         """Queue the blocks among `records`, and return whether a flush is due."""
-        previous, newest = self._newest_end, None
-        for record in records:
-            if type(record) is Block and record.stream_id in self._queue_of:
-                self._queue_of[record.stream_id].append(record)
-                self._queued_count += 1
-                if newest is None or record.end > newest:
-                    newest = record.end
-        self._newest_end = newest = newest or previous
-        has_new_row = (newest or 0) // SHORT_ROW_SECONDS != (previous or 0) // SHORT_ROW_SECONDS
-        return has_new_row or self._queued_count >= _MAX_QUEUED_BLOCKS
+        installations, previous = self._installations, self._newest_end
+        if blocks := [e for e in records if type(e) is Block and e.stream_id in installations]:
+            self._queue += blocks
+            self._newest_end = max(map(attrgetter("end"), blocks))
+        has_new_row = self._newest_end // SHORT_ROW_SECONDS != previous // SHORT_ROW_SECONDS
+        return has_new_row or len(self._queue) >= _MAX_QUEUED_BLOCKS
 
     def flush_blocks(self) -> list[SensorGroup]:
         """Add the queued blocks to the tables, and return the groups concerned."""
-        groups, self._queued_count = [], 0
-        for (group, error_bound, validity), blocks in self._queues.items():
-            if blocks:
-                self._add_blocks(group, blocks, error_bound, validity)
-                groups.append(group)
-                blocks.clear()
-        return list(dict.fromkeys(groups))
+        blocks, self._queue = self._queue, []
+        if not blocks:
+            return []
+        bounds = [self._installations[each.stream_id].sensor.error_bound for each in blocks]
+        return self._add_batch(decode_blocks(blocks, bounds))
 
     def get_end(self, group: SensorGroup, address: int) -> int:
         """Return the end of a sensor's newest range in `group` that spans a short row, or 0."""
@@ -114,35 +123,34 @@ class BlockIntake:
         ends = sorted(map(self._ends[group].__getitem__, set(self._senders[group])))
         return ends[len(ends) // 2] // group.short.row_seconds - 1 if ends else None
 
-    def _add_blocks(
-        self, group: SensorGroup, blocks: list[Block], error_bound: float, validity: Validity
-    ) -> None:
-        symbols = unpack_symbols([block.payload for block in blocks])
-        values = reconstruct_values(symbols, error_bound)
-        values[validity.find_invalid(values)] = np.nan
-        fields: list[int] = []
-        offset, senders, ends = 0, self._senders[group], self._ends[group]
-        for block in blocks:
-            address, start, end = block.stream_id, block.start, block.end
-            covered, column = self._covered[address], group.columns[address]
-            if covered and covered[-1][1] == start:
-                gaps, covered[-1], progress = [(start, end)], (covered[-1][0], end), end
+    def _add_batch(self, batch: ValueBatch) -> list[SensorGroup]:
+        # By group: the rows of the argument of `MeanTable.add_runs`, concatenated.
+        fields: dict[SensorGroup, list[int]] = {group: [] for group in self._senders}
+        columns = *batch[:4], *batch.compute_extremes(ignores_nan=True)
+        for address, start, end, offset, minimum, maximum in zip(*columns, strict=True):
+            sensor, group, column, first, last, lower, upper, covered = self._installations[address]
+            if minimum <= lower or maximum >= upper:
+                values = batch.values[offset : offset + end - start]
+                values[get_validity(sensor).find_invalid(values)] = np.nan
+            if covered and covered[-1][1] == start and first <= start and end <= last:
+                covered[-1], progress = (covered[-1][0], end), end
+                fields[group] += column, start, end, offset
             else:
-                gaps = list(find_gaps(covered, start, end))
+                # Two devices of a series may have stored the same second.
+                for gap in clip_ranges(find_gaps(covered, start, end), first, last):
+                    fields[group] += column, *gap, offset + gap[0] - start
                 add_range(covered, start, end)
                 index = bisect_right(covered, start, key=itemgetter(0))
                 progress = _find_progress(covered[index - 1 : index])
-            # Two devices of a series may have stored the same second.
-            for gap_start, gap_end in clip_ranges(gaps, *self._periods[address]):
-                fields += column, gap_start, gap_end, offset + gap_start - start
-            ends[column] = max(ends[column], progress)
-            senders.append(column)
-            offset += end - start
-        if offset != len(values):
-            raise ValueError(f"blocks of {offset} seconds have {len(values)} symbols")
-        runs = np.array(fields, np.int64).reshape(-1, 4)
-        for table in group.tables:
-            table.add_runs(runs, values)
+            if progress > self._ends[group][column]:
+                self._ends[group][column] = progress
+            self._senders[group].append(column)
+        groups = [group for group, each in fields.items() if each]
+        for group in groups:
+            runs = np.array(fields[group], np.int64).reshape(-1, 4)
+            for table in group.tables:
+                table.add_runs(runs, batch.values)
+        return groups
 
 
 def _find_progress(ranges: Sequence[Range]) -> int:

@@ -61,10 +61,44 @@ class MeanTable:
         counts = self._counts[slots, columns]
         return self._sums[slots, columns] / np.where(counts >= self._min_count, counts, np.nan)
 
+    def compute_learnable_means(self, slots: IntArray, excluded: IntArray) -> FloatArray:
+        """Like `compute_means(slots)`, with NaN in the cells that overlap `excluded`.
+
+        Each row of `excluded` is a column, a start and an end.
+        """
+        means = np.empty((len(slots), self.shape[1]))
+        _fill_means(
+            slots, excluded, self.row_seconds, self._min_count, self.rows, self._sums,
+            self._counts, means,
+        )  # fmt: skip
+        return means
+
     def list_slots(self) -> IntArray:
         """Return the used slots in time order."""
         slots = np.argsort(self.rows, kind="stable")
         return slots[np.count_nonzero(self.rows == _UNUSED_ROW) :]
+
+
+@allocation_free_kernel
+def _fill_means(
+    slots: IntArray,
+    excluded: IntArray,
+    row_seconds: int,
+    min_count: float,
+    rows: IntArray,
+    sums: FloatArray,
+    counts: NDArray[np.uint16],
+    means: FloatArray,
+) -> None:
+    for index, slot in enumerate(slots):
+        for column in range(means.shape[1]):
+            count = counts[slot, column]
+            means[index, column] = sums[slot, column] / count if count >= min_count else np.nan
+    for each in range(len(excluded)):
+        first, last = excluded[each, 1] // row_seconds, (excluded[each, 2] - 1) // row_seconds
+        for index, slot in enumerate(slots):
+            if first <= rows[slot] <= last:
+                means[index, excluded[each, 0]] = np.nan
 
 
 @allocation_free_kernel

@@ -102,8 +102,9 @@ class DriftMonitor:
         if self._intake.queue_blocks(records):
             self.evaluate_blocks()
 
-    def evaluate_blocks(self) -> None:
-        """Evaluate the queued blocks, which may overlap and come in any order."""
+    def evaluate_blocks(self, records: Iterable[Record] = ()) -> None:
+        """Evaluate the queued blocks and those of `records`, which may overlap, in any order."""
+        self._intake.queue_blocks(records)
         for group in self._intake.flush_blocks():
             if (newest_row := self._intake.find_newest_row(group)) is not None:
                 self._evaluate_group(group, newest_row, group.newest_row)

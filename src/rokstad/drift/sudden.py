@@ -9,6 +9,7 @@ from rokstad.arrays import BoolArray, Float32Array, FloatArray, IntArray, alloca
 from rokstad.drift.baseline import (
     GUARD_ROWS,
     LEVEL_AGE_ROWS,
+    LEVEL_PERIOD_ROWS,
     MIN_SCALE_STEPS,
     Baseline,
     fit_baseline,
@@ -17,11 +18,11 @@ from rokstad.drift.factors import (
     MIN_GROUP_SIZE,
     NORMAL_BULK_SCORE,
     OUTLIER_SCORE,
-    compute_bulk_scores,
     compute_row_medians,
     count_tolerated_outliers,
     estimate_factors,
 )
+from rokstad.drift.scores import score_rows
 
 # The onset of a sensor that has not departed.
 NO_ONSET = 1 << 62
@@ -33,16 +34,12 @@ _MIN_TRAINING_ROWS = 6
 _GROSS_ERROR_RATIO = 20.0
 # The model is fitted again after this many rows, or sooner while it has few.
 _REFIT_ROWS = 30
-# The levels are measured again after this many rows.
-_LEVEL_PERIOD_ROWS = 6
 # A sensor is judged once this many of its residuals have shown its noise.
 _MIN_RESIDUAL_COUNT = 12
 # The noise is measured at this quantile of the residual magnitudes, so it covers usual bursts.
 _SCALE_QUANTILE = 0.98
 # The tails of a group's scores are measured at this quantile.
 _TAIL_QUANTILE = 0.99
-# A level is from before an outage if its age has raised the noise by this ratio.
-_STALE_SCALE_RATIO = 1.6
 # A verdict considers this many of a sensor's newest rows.
 VERDICT_ROWS = 18
 # A sensor has departed with this many outliers among those rows.
@@ -62,19 +59,6 @@ class Window(NamedTuple):
     rows: IntArray
 
 
-class _Outage(NamedTuple):
-    """The last row with levels from before an outage, and the ratio of its noise to the usual."""
-
-    row: int
-    ratio: float
-
-    def compute_ratios(self, rows: IntArray) -> FloatArray:
-        """Return a column of the ratio in `rows`. It decays while the levels are replaced."""
-        distances = np.abs(rows[:, None] - self.row) / _LEVEL_PERIOD_ROWS
-        ratios: FloatArray = self.ratio * 0.5 ** np.minimum(distances, 64)
-        return ratios
-
-
 class SuddenDetector:
     """Compares each row with a model of older rows, as soon as a quarter of the row is known.
 
@@ -89,12 +73,13 @@ class SuddenDetector:
         self.scores = np.full(len(steps), np.nan)
         self.onsets = np.full(len(steps), NO_ONSET)
         self.shared_onsets = np.full(len(steps), NO_ONSET)
-        self.disturbed_row = -NO_ONSET
+        self.disturbed_row, self.has_onsets = -NO_ONSET, False
         self._steps, self._own_threshold = steps, OUTLIER_SCORE
         # The number of the model's sensors that have lately had values.
         self._sensor_count = 0
         self._next_fit_row = self._next_level_row = -NO_ONSET
-        self._outage = _Outage(-NO_ONSET, 0.0)
+        # See `score_rows`.
+        self._outage = -NO_ONSET, 0.0
         # By slot, as of the row's last evaluation. A residual is a score times the noise.
         self._factors = np.empty((capacity, 0))
         self._row_scores = np.full((capacity, len(steps)), np.nan, np.float32)
@@ -102,27 +87,27 @@ class SuddenDetector:
         self._bulk_scores = np.zeros(capacity)
 
     def evaluate_rows(
-        self, window: Window, values: FloatArray, is_modified: BoolArray, newest_row: int
+        self, window: Window, modified: Window, values: FloatArray, newest_row: int
     ) -> None:
-        """Evaluate the modified slots of `window`, reset their flags and update the verdicts.
+        """Evaluate `values`, which are the `modified` rows of `window`, and update the verdicts.
 
-        `values` and `is_modified` are indexed by slot. Most sensors have reached `newest_row`.
+        Most sensors have reached `newest_row`.
         """
-        is_pending = is_modified[window.slots]
-        self._score_rows(Window(window.slots[is_pending], window.rows[is_pending]), values)
-        is_modified[window.slots] = False
+        self._score_rows(modified, values)
         self._update_verdicts(window, newest_row)
 
-    def update_model(self, window: Window, values: FloatArray, newest_row: int) -> bool:
-        """Learn from the evaluated rows and update the verdicts. Return whether that was due."""
-        if newest_row >= self._next_fit_row:
-            self._fit_model(window, values, newest_row)
-        elif self.baseline and newest_row >= self._next_level_row:
+    def is_update_due(self, newest_row: int) -> bool:
+        """Return whether `update_model` is to be called."""
+        is_level_due = self.baseline is not None and newest_row >= self._next_level_row
+        return is_level_due or newest_row >= self._next_fit_row
+
+    def update_model(self, window: Window, values: FloatArray, newest_row: int) -> None:
+        """Learn from `values`, which are indexed by slot, and update the verdicts."""
+        if self.baseline and newest_row < self._next_fit_row:
             self._update_levels(self.baseline, window, values, newest_row)
         else:
-            return False
+            self._fit_model(window, values, newest_row)
         self._update_verdicts(window, newest_row)
-        return True
 
     def set_steps(self, steps: FloatArray) -> None:
         """Use other quantizer steps. The noise covers their rounding at once."""
@@ -131,7 +116,7 @@ class SuddenDetector:
             self.baseline.scales = np.maximum(self.baseline.scales, MIN_SCALE_STEPS * steps)
 
     def _update_verdicts(self, window: Window, newest_row: int) -> None:
-        suspect_count = _judge_sensors(
+        suspect_count, self.has_onsets = _judge_sensors(
             *window, self._row_scores, self._bulk_scores, self._own_threshold, self.is_judged,
             self.onsets, self.shared_onsets, self.scores,
         )  # fmt: skip
@@ -167,33 +152,18 @@ class SuddenDetector:
         return int(rows[len(past) + is_far.argmax()]) if is_far[-_SCORE_ROWS:].all() else None
 
     def _score_rows(self, window: Window, values: FloatArray) -> None:
-        slots, rows = window
-        self._factors[slots] = self._row_scores[slots] = self._residuals[slots] = np.nan
+        """Score `values`, which has a row for each of `window`. Without a model, all are NaN."""
         if (baseline := self.baseline) is None:
             return
-        deviations = values[slots] - baseline.levels
         sensor_count, min_count = self._sensor_count, 1
         if rank := baseline.loadings.shape[1]:
             redundant_count = min(2 * rank + 1, sensor_count - sensor_count // 5)
             min_count = max(MIN_GROUP_SIZE, sensor_count // 4, redundant_count)
-        is_usable = np.isfinite(deviations).sum(axis=1) >= min_count
-        slots, rows = slots[is_usable], rows[is_usable]
-        aged_scales = baseline.compute_scales(rows)
-        scales = np.maximum(aged_scales, baseline.scales * self._outage.compute_ratios(rows))
-        factors, scores, _ = estimate_factors(deviations[is_usable], baseline.loadings, scales)
-        self._bulk_scores[slots] = compute_bulk_scores(scores)
-        is_present = ~np.isnan(scores)
-        is_stale = is_present & (aged_scales > _STALE_SCALE_RATIO * baseline.scales)
-        for index in np.flatnonzero(2 * is_stale.sum(axis=1) > is_present.sum(axis=1)).tolist():
-            # What most sensors have moved during an outage is not a change of the link.
-            inflation = self._compute_inflations(slots)[index, 0]
-            scores[index] /= inflation
-            self._bulk_scores[slots[index]] /= inflation
-            if rows[index] >= self._outage.row:
-                ratio = np.median((scales[index] / baseline.scales)[is_stale[index]])
-                self._outage = _Outage(int(rows[index]), float(inflation * ratio))
-        self._factors[slots], self._row_scores[slots] = factors, scores
-        self._residuals[slots] = scores * baseline.scales
+        self._outage = score_rows(
+            *window, values, min_count, *self._outage,
+            baseline.levels, baseline.level_rows, baseline.loadings, baseline.scales,
+            self._factors, self._row_scores, self._residuals, self._bulk_scores,
+        )  # fmt: skip
 
     def _fit_model(self, window: Window, values: FloatArray, newest_row: int) -> None:
         end = max(int(window.rows.searchsorted(newest_row, "right")) - GUARD_ROWS, 0)
@@ -239,7 +209,7 @@ class SuddenDetector:
             self.baseline.compute_scales(newer.rows),
         ).factors
         self._update_levels(self.baseline, window, values, newest_row)
-        self._score_rows(newer, values)
+        self._score_rows(newer, values[newer.slots])
         self._next_fit_row = newest_row + min(_REFIT_ROWS, len(slots) // 2)
 
     def _measure_noise(self, slots: IntArray) -> tuple[FloatArray, BoolArray]:
@@ -271,7 +241,7 @@ class SuddenDetector:
         is_recent = window.rows > newest_row - _REFIT_ROWS
         has_values = np.isfinite(ordered[is_recent] - baseline.levels).any(axis=0)
         self._sensor_count = int(has_values.sum())
-        self._next_level_row = newest_row + _LEVEL_PERIOD_ROWS
+        self._next_level_row = newest_row + LEVEL_PERIOD_ROWS
 
 
 def _find_gross_errors(values: FloatArray, steps: FloatArray) -> BoolArray:
@@ -294,9 +264,12 @@ def _judge_sensors(
     onsets: IntArray,
     shared_onsets: IntArray,
     scores: FloatArray,
-) -> int:
-    """Fill the last three arrays. Return how many sensors have an outlier in their newest rows."""
-    suspect_count = 0
+) -> tuple[int, bool]:
+    """Fill the last three arrays.
+
+    Return how many sensors have an outlier in their newest rows, and whether any has an onset.
+    """
+    suspect_count, has_onsets = 0, False
     for sensor in range(len(scores)):
         onsets[sensor], shared_onsets[sensor], scores[sensor] = NO_ONSET, NO_ONSET, np.nan
         count = own_count = shared_count = previous_row = 0
@@ -327,4 +300,5 @@ def _judge_sensors(
                     is_consecutive = own_count == count == _CONSECUTIVE_OUTLIERS
                     if is_consecutive or own_count >= SCATTERED_OUTLIERS:
                         onsets[sensor] = rows[index]
-    return suspect_count
+        has_onsets |= min(onsets[sensor], shared_onsets[sensor]) != NO_ONSET
+    return suspect_count, has_onsets

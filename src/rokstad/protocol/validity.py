@@ -29,6 +29,11 @@ class Validity(NamedTuple):
     maximum: float
     error_codes: tuple[float, ...]
 
+    def compute_inner_range(self) -> tuple[float, float]:
+        """Return an open interval in which every value is valid."""
+        lower = max([math.nextafter(self.minimum, -math.inf), *self.error_codes])
+        return lower, math.nextafter(self.maximum, math.inf)
+
     def find_invalid(self, values: FloatArray) -> BoolArray:
         """Return whether each reconstructed value is invalid. NaN, for no sample, is not."""
         is_invalid = (values < self.minimum) | (values > self.maximum)
