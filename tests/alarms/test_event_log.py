@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from rokstad.alarms.chunks import decode_entries
+from rokstad.alarms.chunks import CHUNK_ENTRY_COUNT, decode_entries
 from rokstad.alarms.event_log import MAX_PAGE_COUNT, PAGE_EVENT_COUNT, RETAINED_PAGE_COUNT
 from rokstad.alarms.log_query import LogQuery, LogScan, merge_log_parts, parse_log_cursor
 from rokstad.alarms.model import Trigger
@@ -71,7 +71,7 @@ def test_pages_list_each_selected_event_once_and_skip_the_other_chunks(fields, e
             if scan.needs_chunk(chunk.header):
                 scan.add_entries(decode_entries(chunk), harness.sensors)
                 read_count += 1
-        assert read_count <= 2
+        assert read_count <= 2 + query.limit // CHUNK_ENTRY_COUNT
         page = merge_log_parts([scan.create_part()], query.limit)
         sequences += [event.sequence for event in page.events]
         query = page.next_cursor and replace(query, before=parse_log_cursor(page.next_cursor))

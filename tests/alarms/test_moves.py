@@ -1,6 +1,7 @@
 """A series that moves to another link keeps its alarms, persistence runs and rate window."""
 
 import random
+import zlib
 
 import msgspec
 import numpy as np
@@ -138,7 +139,7 @@ def test_upgrade_raises_no_alarm_for_an_earlier_move(rule):
     for compared in new.state.progress.compared.values():
         # Version 3 does not compare the first window of an installation.
         compared.ranges, new.state.progress.boundaries = [(250, 350)], {}
-    _, *fields = msgspec.msgpack.decode(new.state.encode_checkpoint())
+    _, *fields = msgspec.msgpack.decode(zlib.decompress(new.state.encode_checkpoint()))
     new.records[CHECKPOINT_KEY] = msgspec.msgpack.encode([3, *fields])
     new.state = LinkAlarmState("link", new.records)
     transfer_series(old, new)

@@ -91,7 +91,7 @@ def generate_values(generator, interval):
     return reconstruct_values(quantize_values(values))
 
 
-def check_seed(seed):
+def check_seed(seed, envelope_rate=0.0):
     generator = random.Random(seed)
     interval = generator.choice([1, 1, 4, 6])
     window = interval * generator.randint(1, 6)
@@ -124,6 +124,10 @@ def check_seed(seed):
         if generator.random() < 0.3 and second > newest_seconds.get(address, -1):
             harness.add_newest_reading(second, values[second], address)
             newest_seconds[address] = second
+        if envelope_rate and generator.random() < envelope_rate:
+            first = generator.randrange([0, *starts][address], second + 1)
+            if not np.isnan(values[first : second + 1]).all():
+                harness.add_envelope(first, values[first : second + 1], address)
         newest_seconds[address] = max(newest_seconds.get(address, -1), end)
         block = create_block(address, start, values[start:end])
         if generator.random() < 0.1:
@@ -155,6 +159,12 @@ def check_seed(seed):
 def test_alarms_equal_one_pass_in_time_order(first_seed):
     for seed in range(first_seed, first_seed + 50):
         check_seed(seed)
+
+
+@pytest.mark.parametrize("first_seed", range(0, 400, 50))
+def test_envelopes_leave_no_trace_once_their_readings_have_arrived(first_seed):
+    for seed in range(first_seed, first_seed + 50):
+        check_seed(seed, envelope_rate=0.5)
 
 
 @pytest.mark.parametrize("seed", [2519, 3411, 4405, 4660, 5474, 6094, 8198])

@@ -182,7 +182,7 @@ def test_first_owner_has_the_whole_alarm_log_in_chunks(directory, responses, tmp
         assert not merge_store(source, path, now=0).damage
 
     async def read_log(store):
-        async def write_records(link, records):
+        async def write_records(link, records, **_):
             store.write({link: records})
 
         owned = OwnedLink(LINK, written.EPOCH, store.get_summary(LINK))
@@ -228,7 +228,7 @@ def test_acknowledgements_can_be_restored(store):
     state = LinkAlarmState(LINK, {key: record.value for key, record in records.items()})
     expected = state.table.get_open_alarms()
     unacknowledged = [replace(alarm, acknowledgement=None) for alarm in expected]
-    state.table = AlarmTable(LINK, unacknowledged, state.log)
+    state.table = AlarmTable(LINK, unacknowledged, state.log, {}, {})
     saved = AcknowledgementSet()
     saved.merge_chunk(None, state.log.get_committed_entries())
     saved.restore_acknowledgements(state)

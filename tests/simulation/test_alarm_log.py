@@ -5,9 +5,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from rokstad.errors import InvalidInputError
-from rokstad.formats.scenario import ScenarioSettings
+from rokstad.formats.scenario import RadioSettings, ScenarioSettings
 from tests.simulation.test_simulate import invoke_simulate, write_values
-from tests.support.link import START
+from tests.support.link import START, create_values
 
 RULES = (
     "name,sensor,type,low_low,high_high,max_change,window_seconds\n"
@@ -62,3 +62,24 @@ def test_second_crossing_does_not_wait_for_the_next_block(tmp_path):
         if (row["condition"], row["type"]) == ("high_high", "raised") and row["value"] > 30
     ]
     assert len(delays) == len(seconds) and max(delays) <= 10, delays
+
+
+def test_envelopes_raise_alarms_before_the_backlog_of_an_earthquake(tmp_path):
+    values = create_values(80, 1100)
+    values -= values.mean(axis=0)
+    values[500:620] += np.random.default_rng(1).normal(0, 20, (120, 80))
+    values[600], values[610, ::2] = 200, -7999
+    radio = RadioSettings(80, packet_overhead_bytes=4)
+    write_values(tmp_path, values, ScenarioSettings(radio=radio))
+    (tmp_path / "rules.csv").write_text("name,low,high\nall,-150,150\n")
+    invoke_simulate(tmp_path, tmp_path / "run", "--rules", str(tmp_path / "rules.csv"))
+    rows = pq.read_table(tmp_path / "run/alarms.parquet").to_pylist()
+    assert not any(row["condition"] == "low" for row in rows)
+    for index in range(80):
+        first, *later = (
+            r for r in rows if (r["sensor_id"], r["condition"]) == (str(index), "high")
+        )
+        assert first["type"] == "raised" and first["recorded_at"].timestamp() < START + 700
+        assert {row["type"] for row in later} <= {"cleared", "corrected"}
+        assert START + 600 in {row["sampled_at"].timestamp() for row in (first, *later)}
+    assert sum("not known yet" in row["message"] for row in rows if row["type"] == "raised") > 40

@@ -102,7 +102,7 @@ class AlarmOwner:
         revision = self.owned_links[link].epoch.number, len(self.records)
         self._store_records([StateRecord(key, revision, value)])
 
-    async def write_records(self, _link, records):
+    async def write_records(self, _link, records, *, may_wait=False):
         self._store_records(records)
         self.worker.feed.add_records(records)
 

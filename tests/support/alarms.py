@@ -16,7 +16,7 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import quantize_values
 from rokstad.protocol.inventory import Change, SensorInfo
 from rokstad.protocol.ranges import add_range
-from rokstad.protocol.records import Block, NewestReading
+from rokstad.protocol.records import Block, Envelope, NewestReading
 
 NOW = 1_800_000_000.0
 _CHUNK_NUMBERS = itertools.count()
@@ -33,6 +33,7 @@ class MonitorHarness:
     def __init__(self, rules: Sequence[Rule], sensor_count: int = 1, **sensor_fields) -> None:
         self.rules, self.sensors = rules, create_sensors(sensor_count, **sensor_fields)
         self.blocks: list[Block] = []
+        self.envelopes: list[Envelope] = []
         self.records: dict[str, bytes] = {}
         self.series_starts: dict[int, int] = {}
         self.lost: dict[int, list[tuple[int, int]]] = {}
@@ -84,7 +85,8 @@ class MonitorHarness:
         covered = {}
         for block in self.blocks:
             add_range(covered.setdefault(block.stream_id, []), block.start, block.end)
-        self._evaluate_blocks(self._read_blocks(self.monitor.find_unevaluated_ranges(covered)))
+        blocks = self._read_blocks(self.monitor.find_unevaluated_ranges(covered))
+        self._evaluate_blocks([*blocks, *self.envelopes])
 
     def add_values(self, start: int, values: Sequence[float], address: int = 0) -> None:
         symbols = quantize_values(np.array(values, float), self.sensors[address].error_bound)
@@ -93,6 +95,14 @@ class MonitorHarness:
     def add_newest_reading(self, second: int, value: float, address: int = 0) -> None:
         symbols = quantize_values(np.array([value], float), self.sensors[address].error_bound)
         self._evaluate_blocks([NewestReading(address, second, symbols.item())])
+
+    def add_envelope(self, start: int, values: Sequence[float], address: int = 0) -> None:
+        symbols = quantize_values(np.array(values, float), self.sensors[address].error_bound)
+        indices = np.flatnonzero(~np.isnan(values))
+        *extremes, last = (int(each) for each in (*np.sort(symbols[indices])[[0, -1]], indices[-1]))
+        fields = *extremes, int(symbols[last]), start + last, True
+        self.envelopes.append(Envelope(address, start, start + len(values), *fields))
+        self._evaluate_blocks(self.envelopes[-1:])
 
     def add_blocks(self, blocks: list[Block], *, has_history: bool = True) -> None:
         self.blocks += blocks

@@ -16,9 +16,12 @@ from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import ChunkHeader, LogChunk
 
 # The entries of a full chunk. Each commit writes the open chunk again, at about 28 bytes an entry.
-CHUNK_ENTRY_COUNT = 1024
+CHUNK_ENTRY_COUNT = 256
 # A chunk expires as a whole, so it takes no entry this long after its first.
 _MAX_CHUNK_SECONDS = 7 * 86_400
+# A checkpoint lists the chunks of this last period by key. A branch that returns later than that
+# is in the log, but no longer changes an alarm or sends an event.
+_MAX_MERGE_SECONDS = 30 * 86_400
 
 Clock = Literal["recorded", "sampled"]
 
@@ -41,22 +44,44 @@ class KnownChunks(msgspec.Struct, array_like=True):
     merged_ends: dict[str, int] = {}
     # The own sequence numbers from each divergence to its merge, which can repeat merged events.
     diverged_ranges: list[Range] = []
+    # The chunks that end by both this sequence number and this time count as own too.
+    settled_sequence: int = 0
+    settled_time: float = 0.0
 
     def get_own_end(self, header: ChunkHeader) -> int:
         """Return the end of the part of a chunk that is in the checkpoint's own branch."""
-        is_legacy = header.end <= self.legacy_sequence
-        return self.own_ends.get(header.key, header.end if is_legacy else header.start)
+        is_unlisted = header.end <= self.legacy_sequence or self._is_settled(header)
+        return self.own_ends.get(header.key, header.end if is_unlisted else header.start)
 
     def get_known_end(self, header: ChunkHeader) -> int:
         """Return the end of the part of a chunk that needs no merge."""
         return max(self.get_own_end(header), self.merged_ends.get(header.key, 0))
 
-    def remove_expired_chunks(self, headers: Mapping[str, ChunkHeader]) -> None:
-        """Forget the chunks that precede `headers`, which must be all that the link has."""
+    def settle_chunks(
+        self, headers: Mapping[str, ChunkHeader], notified_sequence: int, *, now: float
+    ) -> None:
+        """Stop listing the old and the expired chunks. `headers` must be all that the link has.
+
+        A chunk with an entry from `notified_sequence` on stays listed, for the channels to read.
+        """
         start = min((each.start for each in headers.values()), default=0)
-        self.own_ends = {key: end for key, end in self.own_ends.items() if end > start}
-        self.merged_ends = {key: end for key, end in self.merged_ends.items() if end > start}
+        max_time = now - _MAX_MERGE_SECONDS
+        for header in filter(None, map(headers.get, self.own_ends)):
+            if header.end <= notified_sequence and header.recorded[1] <= max_time:
+                self.settled_sequence = max(self.settled_sequence, header.end)
+                self.settled_time = max(self.settled_time, header.recorded[1])
+        self.own_ends, self.merged_ends = (
+            {
+                key: end
+                for key, end in ends.items()
+                if end > start and not (key in headers and self._is_settled(headers[key]))
+            }
+            for ends in (self.own_ends, self.merged_ends)
+        )
         self.diverged_ranges = [each for each in self.diverged_ranges if each[1] > start]
+
+    def _is_settled(self, header: ChunkHeader) -> bool:
+        return header.end <= self.settled_sequence and header.recorded[1] <= self.settled_time
 
 
 class ChunkWriter:

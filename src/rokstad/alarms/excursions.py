@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from rokstad.alarms.boundaries import Boundary
-from rokstad.alarms.model import Sample, Trigger
+from rokstad.alarms.model import Estimate, Sample, Trigger
 from rokstad.arrays import BoolArray, FloatArray
 
 
@@ -20,6 +20,7 @@ class Excursion(msgspec.Struct, frozen=True):
     first: Sample
     peak: Sample
     end: int | None = None
+    estimate: Estimate | None = None
 
 
 class Signal(NamedTuple):

@@ -51,6 +51,8 @@ class HealthEvaluator:
         # The seconds of the last check for which that was true, and of the first after an outage.
         self._delivery_second = self._resumption_second = -math.inf
         self._next_silence_check: int | None = None
+        # That second, if a sensor is then overdue unless it has reported meanwhile.
+        self._silence_deadline = math.inf
 
     def apply_update(self, update: RuleUpdate, *, second: int, now: float) -> None:
         """Adopt the timeouts at link time `second`, extended for `max_age` and the intervals."""
@@ -154,6 +156,21 @@ class HealthEvaluator:
                 # Otherwise the sensor sampled throughout, and only its radio was silent.
                 self._table.correct_end(alarm, return_second, now=now)
 
+    def is_link_alarmed(self) -> bool:
+        """Return whether the link has an active alarm that any reading may end."""
+        conditions = self._table.active_conditions.get(LINK_ADDRESS, ())
+        return "dead_link" in conditions or "late_link" in conditions
+
+    def get_timeout_second(self) -> float:
+        """Return a link time before which `check_timeouts` has no silence to count or to raise."""
+        newest_end, second = self._progress.newest_end, math.inf
+        if self._table.is_active(LINK_ADDRESS, "dead_link"):
+            return second
+        if self._dead_link_triggers:
+            timeout = min(map(_get_timeout, self._dead_link_triggers))
+            second = -math.inf if newest_end is None else newest_end + self._get_grace(timeout)
+        return min(second, self._silence_deadline)
+
     def check_timeouts(
         self, second: int, *, now: float, is_link_time: bool, link_second: int
     ) -> None:
@@ -182,6 +199,10 @@ class HealthEvaluator:
             return
         self._checked_end = newest_end
         self._check_sensors(newest_end, now)
+
+    def _get_grace(self, timeout: int) -> int:
+        """Return the silence after which owners count for how long they have observed it."""
+        return max(timeout - 2 * self._max_age, self._max_age)
 
     def _extend_timeout(self, trigger: Trigger, interval_seconds: int) -> Trigger:
         """Count from when the next sample is due. A healthy one may be twice `max_age` late."""
@@ -237,7 +258,7 @@ class HealthEvaluator:
                 overdue_seconds = 0
             # Owners must observe `max_age` of silence, since a gateway may have retained packets.
             # The count begins before the timeout, so that a change of ownership adds no delay.
-            if silence > max(timeout - 2 * self._max_age, self._max_age):
+            if silence > self._get_grace(timeout):
                 self._progress.overdue_seconds = overdue_seconds + elapsed
         if link_second - silent_since <= timeout:
             if newest_end is not None and newest_end != self._checked_end:
@@ -262,9 +283,14 @@ class HealthEvaluator:
     def _check_sensors(self, newest_end: int, now: float) -> None:
         if self._next_silence_check is not None and newest_end <= self._next_silence_check:
             return
-        self._next_silence_check = newest_end + self._max_age
+        next_check, self._silence_deadline = newest_end + self._max_age, math.inf
         progress, oldest_silence = self._progress, newest_end
+        evaluated, silent_since = progress.evaluated, progress.silent_since
         for address, trigger in self._no_data_triggers.items():
+            ranges = None if address in silent_since else evaluated.get(address)
+            if ranges and (end := ranges[-1][1]) + _get_timeout(trigger) >= next_check:
+                oldest_silence = min(oldest_silence, end)
+                continue
             reporting_address = self._update.find_reporting_address(address)
             if (since := progress.get_value_end(reporting_address)) is None:
                 since = progress.silent_since[reporting_address] = newest_end
@@ -272,8 +298,10 @@ class HealthEvaluator:
             if newest_end > deadline:
                 self._table.raise_alarm(address, trigger, since, now=now)
             elif not self._table.is_active(address, "no_data"):
-                self._next_silence_check = min(self._next_silence_check, deadline)
+                if deadline < next_check:
+                    self._silence_deadline = min(self._silence_deadline, deadline)
                 oldest_silence = min(oldest_silence, since)
+        self._next_silence_check = int(min(next_check, self._silence_deadline))
         progress.outages = [each for each in progress.outages if each[1] > oldest_silence]
 
     def _compute_deadline(self, address: int, since: int, timeout: int) -> int:

@@ -146,6 +146,17 @@ class Escalation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     notified_users: tuple[str, ...] = ()
 
 
+class Estimate(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An occurrence that an envelope has shown to begin in `[start, last_second)`.
+
+    It ends by second `end`, which is `MAX_SECOND` until a reading has cleared its condition.
+    """
+
+    start: int
+    last_second: int
+    end: int
+
+
 class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One condition of one sensor or link, from its start until it is cleared and acknowledged.
 
@@ -183,6 +194,8 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     former_dams: tuple[str, ...] = ()
     # False if an earlier release has raised it, whose logged and sent messages must not change.
     has_precise_message: bool = False
+    # The counted occurrences of which no reading has arrived.
+    estimates: tuple[Estimate, ...] = ()
 
     @property
     def max_severity(self) -> Severity:

@@ -3,8 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import accumulate
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -18,11 +17,11 @@ from rokstad.alarms.state_transfers import SeriesTransfers
 from rokstad.alarms.triggers import compute_critical_indices
 from rokstad.alarms.values import ValueEvaluator
 from rokstad.codec.packing import unpack_symbols
-from rokstad.codec.quantizer import reconstruct_runs
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
-from rokstad.protocol.records import NewestReading, SymbolRecord
+from rokstad.protocol.records import Envelope, NewestReading, SymbolRecord
+from rokstad.protocol.value_batches import ValueBatch, ValueRecord, decode_blocks
 from rokstad.series.continuity import StoredRanges
-from rokstad.series.register import has_ended, list_boundaries
+from rokstad.series.register import has_end, has_ended, list_boundaries
 from rokstad.storage.coverage import SensorRange
 
 # For this long, a new owner waits for link time before the wall clock ends an installation.
@@ -57,11 +56,6 @@ class LinkMonitor:
         self._alert_seconds: dict[int, int] = {}
         self.apply_update(update, series_starts=series_starts, now=now)
 
-    @property
-    def has_value_rules(self) -> bool:
-        """Whether a limit or rate-of-change rule applies to any sensor."""
-        return bool(self._values.limits or self._values.rate_triggers)
-
     def apply_update(
         self, update: RuleUpdate, *, series_starts: Mapping[int, int], now: float
     ) -> None:
@@ -79,6 +73,10 @@ class LinkMonitor:
         self.transfers = SeriesTransfers(update, self._stored, self._values, self._max_age)
         self._health.apply_update(update, second=second, now=now)
         self._change_seconds = list_boundaries(self._sensors)
+        self._ending_addresses = {each.address for each in self._sensors if has_end(each)}
+        self._moved_addresses = {
+            each.address for address in self._state.predecessors for each in update.series[address]
+        }
         self._retired_addresses = {
             each.address for each in self._sensors if has_ended(each, update.second)
         }
@@ -116,9 +114,9 @@ class LinkMonitor:
                     starts[address] = min(start, starts.get(address, start))
         return starts
 
-    def find_history_ranges(self, blocks: Iterable[SymbolRecord]) -> Iterator[SensorRange]:
-        """Yield the stored ranges with which rate-of-change rules compare `blocks`."""
-        for block in blocks if self._values.rate_triggers else ():
+    def find_history_ranges(self, records: Iterable[ValueRecord]) -> Iterator[SensorRange]:
+        """Yield the stored ranges with which rate-of-change rules compare `records`."""
+        for block in map(_get_readings, records) if self._values.rate_triggers else ():
             for sensor in self._update.series[block.stream_id]:
                 pairing = self._values.pairings.get(sensor.address)
                 if pairing and sensor.address >= block.stream_id:
@@ -126,61 +124,88 @@ class LinkMonitor:
 
     def evaluate_blocks(
         self,
-        blocks: Sequence[SymbolRecord],
+        records: Sequence[ValueRecord],
         history_blocks: Sequence[SymbolRecord] = (),
         *,
         now: float,
     ) -> None:
-        """Evaluate the new seconds of `blocks`, which may overlap and come in any order.
+        """Evaluate the new seconds of `records`, which may overlap and come in any order.
 
-        `history_blocks` must cover the stored part of `find_history_ranges(blocks)`.
+        `history_blocks` must cover the stored part of `find_history_ranges(records)`.
         """
         self._values.join_runs(now=now)
-        if not blocks:
+        if not records:
             return
-        blocks = sorted(blocks, key=attrgetter("end"))
-        lengths = [block.end - block.start for block in blocks]
-        values = reconstruct_runs(
-            unpack_symbols([block.payload for block in blocks]),
-            [self._sensors[block.stream_id].error_bound for block in blocks],
-            lengths,
-        )
-        offsets = list(accumulate(lengths[:-1], initial=0))
-        abnormal_addresses = self._values.find_abnormal_addresses(blocks, values, offsets)
-        progress, table = self._progress, self._state.table
+        blocks = sorted(map(_get_readings, records), key=attrgetter("end"))
+        evaluated, sequence = self._progress.evaluated, self._state.log.next_sequence
         newest_readings: list[NewestReading] = []
-        sequence = self._state.log.next_sequence
-        for block, offset in zip(blocks, offsets, strict=True):
-            address, origin = block.stream_id, block.start - offset
-            self._health.observe_newest_end(block.end)
-            if block.end - block.start == 1 and type(block) is not NewestReading:
-                self._alert_seconds[address] = block.start
-            evaluated = progress.evaluated.setdefault(address, [])
-            previous_end = evaluated[-1][1] if evaluated else block.start
-            for start, end in _add_new_ranges(evaluated, block.start, block.end):
-                self._health.observe_delivery()
-                if type(block) is NewestReading:
-                    newest_readings.append(block)
-                part = values[start - origin : end - origin]
-                self.transfers.observe_values(address, part)
-                if end > previous_end and math.isnan(part[-1]):
-                    progress.silent_since.setdefault(address, previous_end)
-                if (
-                    address in progress.silent_since
-                    or address in progress.return_seconds
-                    or table.is_active(address, "no_data")
-                ):
-                    self._health.observe_values(address, start, part, now=now)
-                if address in abnormal_addresses:
-                    self._values.evaluate_readings(address, start, part, now=now)
+        for each in dict.fromkeys(each for each in blocks if each.end - each.start == 1):
+            if not isinstance(each, NewestReading):
+                self._alert_seconds[each.stream_id] = each.start
+            elif find_gaps(evaluated.get(each.stream_id, ()), each.start, each.end):
+                newest_readings.append(each)
+        error_bounds = [self._sensors[each.stream_id].error_bound for each in blocks]
+        self.evaluate_batch(decode_blocks(blocks, error_bounds), now=now)
         if rate_triggers := self._values.rate_triggers:
             history = BlockHistory([*history_blocks, *blocks], self._sensors)
             for address in sorted(rate_triggers.keys() & history.ranges.keys()):
                 self._values.evaluate_changes(address, history, now=now)
+        envelopes = [each for each in records if type(each) is Envelope]
+        for envelope in sorted(envelopes, key=attrgetter("end")):
+            self._values.evaluate_envelope(envelope, now=now)
         self._attach_readings(blocks, sequence)
         self._replace_newest_readings(newest_readings, blocks)
         self._retain_newest_readings(newest_readings, blocks)
         self._update_service(max(blocks[-1].end, self._update.second), now)
+
+    def evaluate_batch(self, batch: ValueBatch, *, now: float) -> None:
+        """Check the validity, the limits and the silence in the new seconds of `batch`.
+
+        Its indices are addresses, and its runs are in the order of their ends.
+        """
+        abnormal_addresses = self._values.find_abnormal_addresses(batch)
+        progress, health = self._progress, self._health
+        special_addresses = abnormal_addresses.union(
+            progress.silent_since, progress.return_seconds, self._moved_addresses
+        )
+        for address, run_start, run_end, offset in zip(*batch[:4], strict=True):
+            health.observe_newest_end(run_end)
+            evaluated = progress.evaluated.setdefault(address, [])
+            if address not in special_addresses and evaluated and evaluated[-1][1] == run_start:
+                evaluated[-1] = evaluated[-1][0], run_end
+                health.observe_delivery()
+                continue
+            previous_end = evaluated[-1][1] if evaluated else run_start
+            for start, end in find_gaps(evaluated, run_start, run_end):
+                add_range(evaluated, start, end)
+                health.observe_delivery()
+                values = batch.values[offset + start - run_start : offset + end - run_start]
+                self.transfers.observe_values(address, values)
+                if end > previous_end and math.isnan(values[-1]):
+                    progress.silent_since.setdefault(address, previous_end)
+                if (
+                    address in progress.silent_since
+                    or address in progress.return_seconds
+                    or self._state.table.is_active(address, "no_data")
+                ):
+                    health.observe_values(address, start, values, now=now)
+                if address in abnormal_addresses:
+                    self._values.evaluate_readings(address, start, values, now=now)
+
+    def get_normal_ranges(self) -> Sequence[tuple[float, float]]:
+        """Return for each address an open interval of values that are valid and raise nothing."""
+        return self._values.normal_ranges
+
+    def find_watched_addresses(self) -> Container[int]:
+        """Return the addresses at which a value within its normal range can cause an event."""
+        if self._health.is_link_alarmed():
+            return range(len(self._sensors))
+        return self._values.find_watched_addresses() | self._ending_addresses
+
+    def get_timeout_second(self) -> float:
+        """Return a link time before which `check_timeouts` raises nothing, and begins nothing."""
+        index = bisect_right(self._change_seconds, self._update.second)
+        return min([self._health.get_timeout_second(), *self._change_seconds[index : index + 1]])
 
     def apply_conditions(
         self, condition: Condition, alarm_conditions: Iterable[AlarmCondition], *, now: float
@@ -266,26 +291,39 @@ class LinkMonitor:
                 del newest_seconds[address]
         for each in readings:
             is_stored = (each.stream_id, each.second) in stored
-            if not is_stored and self._values.is_independent(each.stream_id):
+            # The reading at the end of an estimate separates it from later occurrences.
+            ends = self._list_estimate_ends(each.stream_id)
+            if newest_seconds.get(each.stream_id) in ends:
+                del newest_seconds[each.stream_id]
+            is_kept = is_stored or each.second in ends
+            if not is_kept and self._values.is_independent(each.stream_id):
                 self._progress.replace_newest_reading(each.stream_id, each.second)
+
+    def _list_estimate_ends(self, address: int) -> list[int]:
+        return [
+            estimate.end
+            for trigger in self._values.limits.get(address, ())
+            for alarm in self._state.table.list_alarms(address, trigger.condition)
+            for estimate in alarm.estimates
+        ]
 
     def _retain_newest_readings(
         self, readings: Sequence[NewestReading], records: Sequence[SymbolRecord]
     ) -> None:
         """Keep each of `readings` for as long as it is at an end of an evaluated range."""
         retained = self._progress.newest_readings
-        for each in readings if self.has_value_rules else ():
+        for each in readings if self._values.limits or self._values.rate_triggers else ():
             retained.setdefault(each.stream_id, []).append(each)
-        for record in records if retained else ():
-            ranges = self._progress.evaluated[record.stream_id]
+        for address in retained.keys() & {each.stream_id for each in records} if retained else ():
+            ranges = self._progress.evaluated[address]
             remaining = [
                 each
-                for each in retained.pop(record.stream_id, ())
+                for each in retained.pop(address)
                 if find_gaps(ranges, each.start - 1, each.end + 1)
                 and not find_gaps(ranges, each.start, each.end)
             ]
             if remaining:
-                retained[record.stream_id] = remaining
+                retained[address] = remaining
 
     def _find_recovery_starts(self) -> dict[int, int]:
         """Return from when readings can separate each new crossing from an active occurrence."""
@@ -307,20 +345,16 @@ class LinkMonitor:
             self.apply_update(update, series_starts=self._stored.series_starts, now=now)
 
 
+def _get_readings(record: ValueRecord) -> SymbolRecord:
+    """Return `record`, or the only reading of an envelope whose time is known."""
+    if isinstance(record, Envelope):
+        return NewestReading(record.stream_id, record.last_second, record.last)
+    return record
+
+
 def _find_reading(blocks: Iterable[SymbolRecord], second: int) -> NewestReading | None:
     for block in blocks:
         if block.start <= second < block.end:
             symbol = unpack_symbols([block.payload])[second - block.start]
             return NewestReading(block.stream_id, second, int(symbol))
     return None
-
-
-def _add_new_ranges(ranges: list[Range], start: int, end: int) -> Iterator[Range]:
-    """Add each part of `[start, end)` that `ranges` lacks, and yield it after adding it."""
-    if ranges and ranges[-1][1] == start:
-        ranges[-1] = ranges[-1][0], end
-        yield start, end
-        return
-    for gap in find_gaps(ranges, start, end):
-        add_range(ranges, *gap)
-        yield gap

@@ -4,9 +4,10 @@ The alarms, the evaluated ranges and the unsent notifications are in one record,
 always loads a consistent checkpoint: it evaluates exactly the readings that the alarms lack.
 """
 
+import zlib
 from bisect import bisect_left
 from collections.abc import Mapping
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -26,6 +27,9 @@ from rokstad.storage.coverage import MIN_SECOND
 
 CHECKPOINT_KEY = "alarms/checkpoint"
 _PAGE_KEY_PREFIX = "alarms/log/"
+_ZLIB_PREFIX = b"\x78"
+
+_Value = TypeVar("_Value")
 
 
 class ComparedRanges(msgspec.Struct, array_like=True):
@@ -86,6 +90,8 @@ class Progress(msgspec.Struct, array_like=True):
     # For a limit that was loosened: the end of the seconds before that, and the level below which
     # a reading of those seconds clears.
     former_clear_levels: dict[int, dict[Condition, tuple[int, float]]] = {}
+    # See `AlarmTable.get_forgotten_end`.
+    forgotten_ends: dict[int, int] = {}
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""
@@ -157,9 +163,9 @@ class LinkAlarmState:
     def __init__(self, link: str, values: Mapping[str, bytes]) -> None:
         checkpoint = _Checkpoint()
         if CHECKPOINT_KEY in values:
-            checkpoint = msgspec.msgpack.decode(values[CHECKPOINT_KEY], type=_Checkpoint)
+            checkpoint = _decode_value(values[CHECKPOINT_KEY], _Checkpoint)
         pages = {
-            int(key.removeprefix(_PAGE_KEY_PREFIX)): msgspec.msgpack.decode(data, type=_Page).events
+            int(key.removeprefix(_PAGE_KEY_PREFIX)): _decode_value(data, _Page).events
             for key, data in values.items()
             if key.startswith(_PAGE_KEY_PREFIX)
         }
@@ -188,7 +194,8 @@ class LinkAlarmState:
         # See `LinkMoves`. They follow from the configuration, and are not encoded either.
         self.predecessors: dict[int, list[Predecessor]] = {}
         self.waiting_addresses: frozenset[int] = frozenset()
-        self.table = AlarmTable(link, checkpoint.alarms, self.log, self.progress.moved_shelves)
+        shelves, forgotten_ends = self.progress.moved_shelves, self.progress.forgotten_ends
+        self.table = AlarmTable(link, checkpoint.alarms, self.log, shelves, forgotten_ends)
 
     def encode_checkpoint(self) -> bytes:
         """Return the value of `CHECKPOINT_KEY`."""
@@ -205,7 +212,7 @@ class LinkAlarmState:
             chunks=self.chunks,
             unsent_ranges=self.log.unsent_ranges,
         )
-        return msgspec.msgpack.encode(checkpoint)
+        return _encode_value(checkpoint)
 
     def _can_cause_recur(self, causes: RecurringCauses) -> bool:
         """An alarm can be raised again with an old start, but does not end before newer values."""
@@ -231,4 +238,14 @@ class LinkAlarmState:
 
 def encode_page(slot: int, events: list[LogEntry]) -> tuple[str, bytes]:
     """Return the key and value of the state record of a log page."""
-    return f"{_PAGE_KEY_PREFIX}{slot}", msgspec.msgpack.encode(_Page(4, events))
+    return f"{_PAGE_KEY_PREFIX}{slot}", _encode_value(_Page(4, events))
+
+
+def _encode_value(value: _Checkpoint | _Page) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(value), level=1)
+
+
+def _decode_value(data: bytes, value_type: type[_Value]) -> _Value:
+    """Earlier releases stored a MessagePack array, which no zlib stream begins like."""
+    is_compressed = data.startswith(_ZLIB_PREFIX)
+    return msgspec.msgpack.decode(zlib.decompress(data) if is_compressed else data, type=value_type)

@@ -1,5 +1,6 @@
 """The life cycle of a link's alarms: raise, clear, acknowledge, shelve."""
 
+import math
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import pairwise
 from typing import Literal
@@ -16,6 +17,7 @@ from rokstad.alarms.model import (
     AlarmEvent,
     Condition,
     Escalation,
+    Estimate,
     EventType,
     Sample,
     Shelf,
@@ -23,9 +25,10 @@ from rokstad.alarms.model import (
     Trigger,
     derive_id,
 )
-from rokstad.alarms.rules import SEVERITY_RANKS, Severity
+from rokstad.alarms.rules import LIMIT_LABELS, SEVERITY_RANKS, Severity
 from rokstad.alarms.shelves import ConditionShelf, SeriesShelves
 from rokstad.protocol.ranges import Range, find_gaps
+from rokstad.protocol.seconds import MIN_SECOND
 from rokstad.series.continuity import Series
 from rokstad.series.register import get_installed_range, has_end
 
@@ -49,11 +52,12 @@ class AlarmTable:
         link: str,
         alarms: Iterable[Alarm],
         log: EventLog,
-        moved_shelves: dict[int, SeriesShelves] | None = None,
+        moved_shelves: dict[int, SeriesShelves],
+        forgotten_ends: dict[int, int],
     ) -> None:
         self._link = link
         self._log = log
-        self._moved_shelves = {} if moved_shelves is None else moved_shelves
+        self._moved_shelves, self._forgotten_ends = moved_shelves, forgotten_ends
         # For each address of a series with several installations or an end: its newest address.
         self._newest_addresses: dict[int, int] = {}
         # For each dam: the end of its last installation on the link.
@@ -67,6 +71,9 @@ class AlarmTable:
             for address, series in enumerate(series_by_address)
             if has_end(series[0])
         }
+        for address in self._newest_addresses.keys() & self._forgotten_ends:
+            end, newest = self._forgotten_ends.pop(address), self._newest_addresses[address]
+            self._forgotten_ends[newest] = max(end, self._forgotten_ends.get(newest, end))
         self._dam_ends = {}
         for *_, sensor in series_by_address:
             end = get_installed_range(sensor)[1]
@@ -105,6 +112,20 @@ class AlarmTable:
         """Return whether `condition` holds at the newest reading of `address`."""
         return self.find_active_alarm(address, condition) is not None
 
+    def put_alarm(self, alarm: Alarm) -> None:
+        """Add `alarm`, or replace the one with its id, without an event."""
+        address, condition = key = self.get_key(alarm.address, alarm.trigger.condition)
+        alarms = self._alarms.setdefault(key, [])
+        alarms[:] = ({each.id: each for each in alarms} | {alarm.id: alarm}).values()
+        if alarm.estimates:
+            self.estimated_addresses.add(address)
+        if alarms[-1].is_active:
+            self.active_conditions.setdefault(address, set()).add(condition)
+        elif condition in self.active_conditions.get(address, ()):
+            self.active_conditions[address].remove(condition)
+            if not self.active_conditions[address]:
+                del self.active_conditions[address]
+
     def raise_most_severe(
         self,
         address: int,
@@ -131,7 +152,7 @@ class AlarmTable:
     ) -> None:
         """Activate a condition that has no value. If it is active, only update its `message`."""
         if alarm := self.find_active_alarm(address, trigger.condition):
-            self._put_alarm(replace(alarm, message=message))
+            self.put_alarm(replace(alarm, message=message))
         else:
             excursion = Excursion(Sample(second), Sample(second))
             self._activate_alarm(address, trigger, [excursion], now, message)
@@ -169,7 +190,7 @@ class AlarmTable:
         """Continue the active `alarm` under `trigger`, with its start, peak and acknowledgement."""
         changed = _inherit_urgency(alarm, replace(alarm, trigger=trigger))
         if alarm.trigger.is_equivalent(changed.trigger):
-            self._put_alarm(changed)
+            self.put_alarm(changed)
         else:
             self._record_event("limit_changed", changed, None, now)
 
@@ -200,7 +221,7 @@ class AlarmTable:
             continuation, *excursions = excursions
             alarm = replace(alarm, peak=trigger.select_peak(alarm.peak, continuation.peak))
             if continuation.peak.value is None:
-                self._put_alarm(alarm)
+                self.put_alarm(alarm)
             elif _is_escalation(alarm, trigger):
                 self._escalate_alarm(alarm, trigger, continuation.peak, now)
             else:
@@ -276,6 +297,33 @@ class AlarmTable:
         else:
             self._correct_alarm(previous, alarm, now)
 
+    def replace_estimate(
+        self,
+        previous: Alarm,
+        estimate: Estimate,
+        trigger: Trigger,
+        excursions: Sequence[Excursion],
+        *,
+        now: float,
+    ) -> None:
+        """Replace an `estimate` of the alarm `previous` by the `excursions` of its readings."""
+        added = self._create_alarm(previous.address, trigger, excursions)
+        alarm = replace(
+            _merge_occurrences(previous, replace(added, occurrence_count=len(excursions) - 1)),
+            estimates=tuple(each for each in previous.estimates if each != estimate),
+        )
+        if previous.started_at == estimate.start:
+            alarm = replace(alarm, started_at=added.started_at)
+        if previous.last_raise.second == estimate.start:
+            alarm = replace(alarm, last_raise=added.last_raise, cleared_at=added.cleared_at)
+        if len(excursions) > 1:
+            alarm = replace(alarm, is_backfilled=True, acknowledgement=None)
+            self._record_event("raised", alarm, excursions[1].first, now)
+        elif alarm.is_active and not previous.is_active:
+            self._record_event("raised", alarm, added.last_raise, now)
+        else:
+            self._correct_alarm(previous, alarm, now)
+
     def index_known_alarms(self) -> dict[str, Alarm]:
         """Return the current alarms and those of the recent events, by id."""
         logged = {event.alarm.id: event.alarm for event in self._log.get_committed_events()}
@@ -317,9 +365,7 @@ class AlarmTable:
             self._acknowledge_alarm(alarm, acknowledgement)
         elif acknowledgement.wall_time < alarm.acknowledgement.wall_time:
             comments = (alarm.acknowledgement, *alarm.later_comments)[-_MAX_COMMENT_COUNT:]
-            self._put_alarm(
-                replace(alarm, acknowledgement=acknowledgement, later_comments=comments)
-            )
+            self.put_alarm(replace(alarm, acknowledgement=acknowledgement, later_comments=comments))
 
     def restore_alarm(self, alarm: Alarm, earlier: Sequence[Alarm] = ()) -> None:
         """Make `alarm` the newest of its address and condition, without an event.
@@ -334,7 +380,7 @@ class AlarmTable:
             for each in sorted(candidates, key=lambda each: each.last_raise.second)
             if each.id != alarm.id and (each.is_open or each.started_at < alarm.started_at)
         ]
-        self._put_alarm(alarm)
+        self.put_alarm(alarm)
 
     def rename_alarms(self, new_ids: Mapping[str, str]) -> None:
         """Give open alarms the ids that `new_ids` has for theirs, without an event."""
@@ -403,49 +449,64 @@ class AlarmTable:
             ConditionShelf(alarm.shelf, alarm.trigger.severity) if alarm and alarm.shelf else None
         )
 
-    def expire_shelves(self, *, now: float) -> None:
-        """Unshelve the alarms whose shelf has expired."""
+    def expire_shelves(self, *, now: float) -> float:
+        """Unshelve the alarms whose shelf has expired, and return the time of the next expiry."""
+        next_time = math.inf
         for alarm in self.get_alarms():
             if alarm.shelf and alarm.shelf.expiry_time <= now:
                 self._record_event("unshelved", replace(alarm, shelf=None), None, now)
+            elif alarm.shelf:
+                next_time = min(next_time, alarm.shelf.expiry_time)
+        return next_time
 
     def remove_closed_alarms(self, is_retained: Callable[[Alarm], bool]) -> None:
         """Forget the closed alarms for which `is_retained` is false.
 
         They stay if another installation's backlog or a state transfer can need them.
         """
-        self._index_alarms(
-            [
-                alarm
-                for alarms in self._alarms.values()
-                for alarm in alarms
-                if alarm.is_open
-                or is_retained(alarm)
-                # Otherwise an earlier alarm would become the newest, and get the next occurrence.
-                or (alarm is alarms[-1] and any(each.is_open for each in alarms))
-                or (alarm.address in self._newest_addresses and _can_span_change(alarm))
-            ]
-        )
+        for alarms in self._alarms.values():
+            for alarm in [each for each in alarms if not each.is_open]:
+                if not (
+                    is_retained(alarm)
+                    # Otherwise an earlier alarm would get the next occurrence.
+                    or (alarm is alarms[-1] and any(each.is_open for each in alarms))
+                    or (alarm.address in self._newest_addresses and _can_span_change(alarm))
+                ):
+                    alarms.remove(alarm)
+                    self._record_forgotten_end(alarm)
+        self._index_alarms(self.get_alarms())
 
     def remove_complete_alarms(
         self, address: int, condition: Condition, evaluated: Sequence[Range]
     ) -> None:
         """Forget each closed alarm between two others that no gap of `evaluated` can extend."""
         alarms = self.list_alarms(address, condition)
-        alarms[1:-1] = [
-            alarm
-            for previous, alarm in pairwise(alarms[:-1])
-            if alarm.is_open
-            or find_gaps(evaluated, previous.last_raise.second, alarm.cleared_at or 0)
-        ]
+        for previous, alarm in pairwise(alarms[:-1]):
+            second = previous.last_raise.second
+            if not (alarm.is_open or find_gaps(evaluated, second, alarm.cleared_at or 0)):
+                alarms.remove(alarm)
+                self._record_forgotten_end(alarm)
+
+    def get_forgotten_end(self, address: int, condition: Condition) -> int:
+        """Return a second by which the forgotten alarms of the limits of `address` have ended."""
+        return self._forgotten_ends.get(self.get_key(address, condition)[0], MIN_SECOND)
+
+    def _record_forgotten_end(self, alarm: Alarm) -> None:
+        if alarm.trigger.condition in LIMIT_LABELS and alarm.cleared_at is not None:
+            key = self.get_key(alarm.address, alarm.trigger.condition)
+            self._forgotten_ends[key[0]] = max(alarm.cleared_at, self.get_forgotten_end(*key))
 
     def _index_alarms(self, alarms: Iterable[Alarm]) -> None:
         # Each list is in time order, and only its last alarm can be active.
         self._alarms: dict[_Key, list[Alarm]] = {}
         self.active_conditions: dict[int, set[Condition]] = {}
+        # A superset of the addresses whose alarms have an estimate.
+        self.estimated_addresses: set[int] = set()
         for alarm in alarms:
             address, condition = key = self.get_key(alarm.address, alarm.trigger.condition)
             self._alarms.setdefault(key, []).append(alarm)
+            if alarm.estimates:
+                self.estimated_addresses.add(address)
             if alarm.is_active:
                 self.active_conditions.setdefault(address, set()).add(condition)
         for each in self._alarms.values():
@@ -496,7 +557,7 @@ class AlarmTable:
             # The count alone does not say whether the user has seen the escalation.
             is_outdated, users = True, (*escalation.notified_users, response.user)
             alarm = replace(alarm, escalation=replace(escalation, notified_users=users))
-            self._put_alarm(alarm)
+            self.put_alarm(alarm)
         if alarm.acknowledgement is None and not is_outdated:
             alarm = replace(alarm, acknowledgement=response)
             self._record_event("acknowledged", alarm, None, response.wall_time, response)
@@ -536,7 +597,7 @@ class AlarmTable:
         elif alarm.cleared_at is not None and alarm.cleared_at != previous.cleared_at:
             self._record_event("corrected", alarm, Sample(alarm.cleared_at), now)
         else:
-            self._put_alarm(alarm)
+            self.put_alarm(alarm)
 
     def _activate_alarm(
         self,
@@ -573,6 +634,7 @@ class AlarmTable:
             peak=trigger.select_peak(*(excursion.peak for excursion in excursions)),
             occurrence_count=len(excursions),
             has_precise_message=True,
+            estimates=tuple(each.estimate for each in excursions if each.estimate),
         )
 
     def _record_event(
@@ -600,22 +662,11 @@ class AlarmTable:
             alarm = self._take_moved_shelf(replace(alarm, id=alarm_id, raise_wall_time=now), now)
         # An operator can respond to an alarm that is only in the log.
         if response is None or current:
-            self._put_alarm(alarm)
+            self.put_alarm(alarm)
         is_silent = alarm.shelf is not None and response is None
         self._log.append_event(
             replace(event, alarm=alarm, is_silent=is_silent, derived_id=event_id)
         )
-
-    def _put_alarm(self, alarm: Alarm) -> None:
-        address, condition = key = self.get_key(alarm.address, alarm.trigger.condition)
-        alarms = self._alarms.setdefault(key, [])
-        alarms[:] = ({each.id: each for each in alarms} | {alarm.id: alarm}).values()
-        if alarms[-1].is_active:
-            self.active_conditions.setdefault(address, set()).add(condition)
-        elif condition in self.active_conditions.get(address, ()):
-            self.active_conditions[address].remove(condition)
-            if not self.active_conditions[address]:
-                del self.active_conditions[address]
 
 
 def select_most_severe(triggers: Iterable[Trigger]) -> Trigger:
@@ -688,4 +739,5 @@ def _merge_occurrences(alarm: Alarm, other: Alarm) -> Alarm:
         started_at=min(alarm.started_at, other.started_at),
         peak=alarm.trigger.select_peak(alarm.peak, other.peak),
         occurrence_count=alarm.occurrence_count + other.occurrence_count,
+        estimates=alarm.estimates + other.estimates,
     )

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from rokstad.alarms.boundaries import Boundary, RangeBoundaries
+from rokstad.alarms.estimates import add_estimate, bound_estimates, replace_estimate
 from rokstad.alarms.excursions import (
     Excursion,
     Signal,
@@ -26,14 +27,18 @@ from rokstad.alarms.persistence import (
     extend_excursions,
 )
 from rokstad.alarms.rule_updates import RuleUpdate
-from rokstad.alarms.triggers import list_value_triggers, select_triggers
+from rokstad.alarms.triggers import VALUE_CONDITIONS, list_value_triggers, select_triggers
 from rokstad.arrays import BoolArray, FloatArray
+from rokstad.codec.quantizer import reconstruct_values
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps
-from rokstad.protocol.records import SymbolRecord
+from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
+from rokstad.protocol.records import Envelope
 from rokstad.protocol.validity import get_validity
+from rokstad.protocol.value_batches import ValueBatch
 from rokstad.series.continuity import StoredRanges
 from rokstad.series.register import find_installation
+
+_CLEARED_BY_READINGS = frozenset({*VALUE_CONDITIONS, "invalid_value", "no_data"})
 
 
 class ValueEvaluator:
@@ -56,27 +61,38 @@ class ValueEvaluator:
                 limits := [limit for limit in list_value_triggers(each) if not limit.window_seconds]
             )
         }
-        self._normal_ranges = [
+        # By address: an open interval of values that are valid and clear all limits.
+        self.normal_ranges = [
             _compute_normal_range(sensor, self.limits.get(sensor.address, ())) for sensor in sensors
         ]
 
-    def find_abnormal_addresses(
-        self, blocks: Sequence[SymbolRecord], values: FloatArray, offsets: list[int]
-    ) -> set[int]:
-        """Return the addresses for which `blocks`, at `offsets` in `values`, can matter."""
-        starts = np.array(offsets)
-        minima = np.minimum.reduceat(values, starts).tolist()
-        maxima = np.maximum.reduceat(values, starts).tolist()
-        addresses: set[int] = set()
-        for block, minimum, maximum in zip(blocks, minima, maxima, strict=True):
-            lower, upper = self._normal_ranges[block.stream_id]
-            if not lower < minimum <= maximum < upper or any(
-                each.address in self._progress.boundaries
-                or each.address in self._table.active_conditions
-                for each in self._series[block.stream_id]
-            ):
-                addresses.update(each.address for each in self._series[block.stream_id])
-        return addresses
+    def find_abnormal_addresses(self, batch: ValueBatch) -> set[int]:
+        """Return a superset of the addresses for which `batch` can matter."""
+        table, ranges = self._table, self.normal_ranges
+        extremes = zip(batch.indices, *batch.compute_extremes(ignores_nan=False), strict=True)
+        addresses = {
+            address
+            for address, minimum, maximum in extremes
+            if not ranges[address][0] < minimum <= maximum < ranges[address][1]
+        }
+        addresses.update(self._progress.boundaries, table.estimated_addresses)
+        addresses.update(self._list_alarmed_addresses())
+        return self._expand_to_series(addresses)
+
+    def find_watched_addresses(self) -> set[int]:
+        """Return the addresses at which a value within `normal_ranges` can cause an event."""
+        evaluated = self._progress.evaluated
+        addresses = {each for each in self._progress.boundaries if len(evaluated.get(each, ())) > 1}
+        addresses.update(self.rate_triggers, self._list_alarmed_addresses())
+        return self._expand_to_series(addresses)
+
+    def _list_alarmed_addresses(self) -> list[int]:
+        """Return the addresses that have an active alarm which a reading can clear."""
+        active = self._table.active_conditions.items()
+        return [address for address, each in active if not each.isdisjoint(_CLEARED_BY_READINGS)]
+
+    def _expand_to_series(self, addresses: set[int]) -> set[int]:
+        return {each.address for address in addresses for each in self._series[address]}
 
     def is_independent(self, address: int) -> bool:
         """Return whether no other installation affects the conditions of `address`."""
@@ -108,6 +124,24 @@ class ValueEvaluator:
         for trigger in self.limits.get(address, ()):
             signal = self._classify_values(address, trigger, start, values)
             self._apply_signal(address, trigger, signal, now)
+
+    def evaluate_envelope(self, envelope: Envelope, *, now: float) -> None:
+        """Compare the extremes with the limits. The last reading must have been evaluated.
+
+        They prove no persistence time and no rate of change.
+        """
+        address, sensor = envelope.stream_id, self._sensors[envelope.stream_id]
+        if address not in self.limits:
+            return
+        gaps = find_gaps(self._progress.evaluated[address], envelope.start, envelope.last_second)
+        if not (gaps := subtract_ranges(gaps, self._stored.find_empty_ranges(sensor))):
+            return
+        symbols = np.array([envelope.minimum, envelope.maximum, envelope.last], np.int64)
+        values = reconstruct_values(symbols, sensor.error_bound)
+        values[get_validity(sensor).find_invalid(values)] = np.nan
+        for trigger in self.limits[address]:
+            if not self._update.has_persistence(address, trigger.condition):
+                add_estimate(self._table, trigger, envelope, values, start=gaps[0][0], now=now)
 
     def evaluate_changes(self, address: int, history: BlockHistory, *, now: float) -> None:
         """Evaluate the new pairs of `history`. A change has the time of its later reading."""
@@ -261,6 +295,12 @@ class ValueEvaluator:
         if clear_second is not None and excursions:
             last = Sample(clear_second - 1)
             excursions = [Excursion(last, last, clear_second)]
+        if alarms := [e for e in self._table.list_alarms(address, condition) if e.estimates]:
+            bound_estimates(self._table, alarms, signal)
+            if (excursions and not is_active) and replace_estimate(
+                self._table, address, trigger, excursions, following, now=now
+            ):
+                return
         if following is None:
             self._table.apply_newest_excursions(address, trigger, excursions, now=now)
         elif excursions:
@@ -279,10 +319,7 @@ class ValueEvaluator:
 
 
 def _compute_normal_range(sensor: SensorInfo, limits: Sequence[Trigger]) -> tuple[float, float]:
-    """Return an open interval of values that are valid and clear all `limits`."""
-    validity = get_validity(sensor)
-    lower = max([math.nextafter(validity.minimum, -math.inf), *validity.error_codes])
-    upper = math.nextafter(validity.maximum, math.inf)
+    lower, upper = get_validity(sensor).compute_inner_range()
     for limit in limits:
         if limit.condition in ("low", "low_low"):
             lower = max(lower, -limit.clear_level)

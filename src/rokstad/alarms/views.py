@@ -226,6 +226,7 @@ def _format_message(alarm: Alarm, sensor: SensorInfo | None) -> str:
         peak_text += f" ± {2 * bound if trigger.window_seconds else bound:g}"
     limit_text, peak_text = f"{limit:.10g}{suffix}", peak_text + suffix
     if condition in LIMIT_LABELS:
-        return f"{LIMIT_LABELS[condition]} limit {limit_text} reached, peak {peak_text}"
+        note = "; the exact time is not known yet" if alarm.estimates else ""
+        return f"{LIMIT_LABELS[condition]} limit {limit_text} reached, peak {peak_text}{note}"
     limit_text += f" in {trigger.window_seconds} s"
     return f"Rate-of-change limit {limit_text} reached, largest change {peak_text}"

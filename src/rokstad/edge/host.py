@@ -273,7 +273,8 @@ class EdgeHost:
         self.crossings += crossings
         critical = [
             Block(sensor.address, second, second + 1, pack_symbols(np.array([symbol], np.int64)))
-            for sensor, _, second, symbol in crossings
+            for sensor, _, second, symbol, is_exact in crossings
+            if is_exact
         ]
         edge_link.state.add_collected_records(records, critical)
         readings.update_latest(records, is_saved=False)

@@ -113,10 +113,11 @@ class EdgeProcess:
 
 
 def _warn_of_crossing(host: EdgeHost, webhook: LocalWebhook, crossing: Crossing) -> None:
-    sensor, condition, second, symbol = crossing
+    sensor, condition, second, symbol, is_exact = crossing
     value, sensors = reconstruct_value(sensor, symbol), host.links[sensor.link].state.saved.sensors
     reading = f"{value:.10g} {sensor.unit}".rstrip()
     message = f"{LIMIT_LABELS[condition]} limit reached at {reading}; not yet saved by the cluster"
+    message += "" if is_exact else "; the exact time is not known yet"
     webhook.raise_warning(sensors, sensor.address, condition, Sample(second, value), message)
 
 

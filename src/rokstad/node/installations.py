@@ -30,6 +30,8 @@ class InstallationService:
 
     def __init__(self, context: NodeContext, delivery: DeliveryService) -> None:
         self._context, self._delivery = context, delivery
+        # By link: an inventory, and those of its installations that have a start or an end.
+        self._bounded: dict[str, tuple[Sequence[SensorInfo], list[SensorInfo]]] = {}
         RESOLVE_END.register_handler(context.transport, self._resolve_end)
 
     def list_overdue_backlogs(
@@ -47,7 +49,7 @@ class InstallationService:
         if owned.second is None:
             due_second = max([due_second, *reported_ends])
         alarm_conditions = []
-        for sensor in owned.sensors:
+        for sensor in self._list_bounded(owned):
             if has_ended(sensor, due_second) and (
                 series := served.source.get_series(sensor.address)
             ).has_backlog(due_second):
@@ -77,7 +79,7 @@ class InstallationService:
                 "`rokstad instrument include` with `--link` or `--dam` brings them in."
             )
             alarm_conditions.append(AlarmCondition(LINK_ADDRESS, second, message))
-        for sensor in filter(has_bounds, owned.sensors):
+        for sensor in self._list_bounded(owned):
             series = served.source.get_series(sensor.address)
             if excluded := subtract_ranges(series.list_excluded(), series.late):
                 boundary = series.start if excluded[-1][1] <= series.start else series.end
@@ -89,6 +91,11 @@ class InstallationService:
                 )
                 alarm_conditions.append(AlarmCondition(sensor.address, boundary, message, boundary))
         return alarm_conditions
+
+    def _list_bounded(self, owned: OwnedLink) -> list[SensorInfo]:
+        if owned.link not in self._bounded or self._bounded[owned.link][0] is not owned.sensors:
+            self._bounded[owned.link] = owned.sensors, list(filter(has_bounds, owned.sensors))
+        return self._bounded[owned.link][1]
 
     async def _resolve_end(self, request: EndRequest) -> int:
         """Return the second at which the installations end, or raise `InvalidInputError`."""

@@ -1,12 +1,11 @@
-"""What the alarm and drift workers share: the queue, catch-up, checkpoint and failure handling."""
+"""What the alarm and drift workers share: their steps, checkpoint and failure handling."""
 
 import asyncio
 import math
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
-from functools import cached_property
-from itertools import islice
+from contextlib import suppress
 from typing import Generic, TypeVar
 
 import structlog
@@ -14,6 +13,7 @@ import structlog
 from rokstad.context.node_context import NodeContext
 from rokstad.errors import UnavailableError
 from rokstad.net.outbound import compute_retry_delay
+from rokstad.node.reading_feed import ReadingFeed
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import (
     LinkEvent,
@@ -28,24 +28,14 @@ from rokstad.ownership.link_tasks import (
     wait_for_current_configuration,
     wait_for_current_state,
 )
-from rokstad.processes import wait_for_event
+from rokstad.processes import run_concurrently, wait_for_period
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Block, NewestReading, Record, SymbolRecord
-from rokstad.series.reads import SeriesStore
-from rokstad.series.register import get_installed_range, has_bounds
-from rokstad.series.stored import find_series_coverage
-from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, SensorRange
 
-# The period of a worker's steps, unless its queue or a request asks for one earlier.
+# The period at which the workers are asked whether they need a step.
 _TICK_SECONDS = 2.0
-# This many queued records cause a step, as in a replay at a high speed.
-DEFAULT_WAKEUP_COUNT = 300
-# Further records are not queued, and are read from the store instead.
-_MAX_QUEUED_RECORDS = 20_000
-# The stored readings that one step reads.
-_MAX_CATCH_UP_READINGS = 200_000
-# The ranges of those readings. Evaluating one takes about 10 µs of the event loop.
-_MAX_CATCH_UP_RANGES = 4096
+# All workers have a step whenever link time passes a multiple of this, or a tick later without
+# link time. Python is several times faster for the second link in a row than for the first.
+_STEP_SECONDS = 10
 # The least time between two log lines about delayed evaluations.
 _DELAY_LOG_SECONDS = 60.0
 
@@ -68,97 +58,6 @@ class _DelayLog:
 
 
 _delay_log = _DelayLog()
-
-
-class ReadingFeed:
-    """The committed readings of a link: from a queue, or from the store if that missed any.
-
-    It omits the readings that the register excludes from their sensor's series.
-    """
-
-    def __init__(self, context: NodeContext, owned: OwnedLink) -> None:
-        self._context, self._owned = context, owned
-        self._records: list[SymbolRecord] = []
-        # Whether the summary may have readings that are neither evaluated nor queued.
-        self.is_behind = True
-        self.wakeup, self.wakeup_count = asyncio.Event(), DEFAULT_WAKEUP_COUNT
-
-    @cached_property
-    def _installation_starts(self) -> dict[int, int]:
-        sensors = filter(has_bounds, self._owned.sensors)
-        return {sensor.address: get_installed_range(sensor)[0] for sensor in sensors}
-
-    @property
-    def store(self) -> SeriesStore:
-        return SeriesStore(self._context.store, self._owned.link, self._owned.view)
-
-    def get_series_end(self, address: int) -> int:
-        """Return the second from which `address` supplies no reading, or MAX_SECOND."""
-        # Like the rules, this inventory can be newer than that of the epoch.
-        sensors = self._context.configuration.links[self._owned.link]
-        return get_installed_range(sensors[address])[1] if address < len(sensors) else MAX_SECOND
-
-    def list_newest_readings(self) -> list[NewestReading]:
-        """Return the stored readings that have arrived ahead of their blocks."""
-        readings = self._owned.summary.newest.values()
-        return [each for each in readings if each.end <= self.get_series_end(each.stream_id)]
-
-    def add_records(self, records: Sequence[Record]) -> None:
-        """Queue the `records` of a `RecordsCommitted`."""
-        if records and len(self._records) < _MAX_QUEUED_RECORDS:
-            self._records += [
-                each
-                for each in records
-                if isinstance(each, SymbolRecord)
-                and each.end > self._installation_starts.get(each.stream_id, MIN_SECOND)
-            ]
-        else:
-            self.is_behind = True
-        if len(self._records) + (not records) >= self.wakeup_count:
-            self.wakeup.set()
-
-    def take_records(self) -> list[SymbolRecord]:
-        """Empty the queue. If it may have missed any, the newest readings are included."""
-        queued, self._records = self._records, []
-        records: list[SymbolRecord] = []
-        for record in queued:
-            if record.end <= (end := self.get_series_end(record.stream_id)):
-                records.append(record)
-            elif record.start < end:
-                self.is_behind = True  # The store supplies the part before `end`.
-        return [*records, *self.list_newest_readings()] if self.is_behind else records
-
-    async def read_missed_blocks(
-        self, find_missing: Callable[[Coverage], Iterable[SensorRange]]
-    ) -> tuple[list[Block], bool]:
-        """Return a batch of the ranges that `find_missing` yields, and if more are ready."""
-        if not self.is_behind:
-            return [], False
-        self.is_behind = False
-        sensors = self._context.configuration.links[self._owned.link]
-        covered = find_series_coverage(sensors, self._owned.summary)
-        ranges = list(islice(find_missing(covered), _MAX_CATCH_UP_RANGES))
-        blocks = await self.read_blocks(ranges, _MAX_CATCH_UP_READINGS)
-        is_partial = sum(block.end - block.start for block in blocks) < _count_readings(ranges)
-        is_partial |= len(ranges) == _MAX_CATCH_UP_RANGES
-        self.is_behind |= is_partial
-        if has_more := is_partial and bool(blocks):
-            self.wakeup.set()
-        return blocks, has_more
-
-    async def read_blocks(
-        self, ranges: Iterable[SensorRange], max_readings: int | None = None
-    ) -> list[Block]:
-        """Return the stored part of `ranges`, or at most `max_readings` of it."""
-        ranges = [
-            (address, start, clipped_end)
-            for address, start, end in ranges
-            if start < (clipped_end := min(end, self.get_series_end(address)))
-        ]
-        if not ranges:
-            return []
-        count = max_readings or _count_readings(ranges)
-        return await asyncio.to_thread(self.store.read_blocks, ranges, count)
 
 
 class Checkpoint:
@@ -196,7 +95,23 @@ class LinkEvaluator(ABC):
         # The last exception, until an evaluation has caught up with the stored readings.
         self.failure: str | None = None
         self._context, self._checkpoint = context, Checkpoint(data_plane, owned, key)
-        self._failure_count = 0
+        self._failure_count, self._is_waiting = 0, False
+        # The period of link time in which the last step began, and when the next is due at last.
+        self._step_period, self._step_deadline = 0, 0.0
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether the last step has ended, and no further one is requested."""
+        return self._is_waiting and not self.feed.wakeup.is_set()
+
+    def needs_step(self) -> bool:
+        """Return whether this idle worker has anything to do."""
+        return (
+            self.feed.is_behind
+            or self.failure is not None
+            or self._get_period() != self._step_period
+            or time.monotonic() >= self._step_deadline
+        )
 
     async def run(self) -> None:
         """Evaluate and commit until cancelled."""
@@ -233,6 +148,9 @@ class LinkEvaluator(ABC):
     async def _commit_results(self) -> None:
         """Write the checkpoint if that is due."""
 
+    def _get_period(self) -> int:
+        return (self.owned.second or 0) // _STEP_SECONDS
+
     def _get_sensors(self) -> Sequence[SensorInfo]:
         return self._context.configuration.links[self.owned.link]
 
@@ -244,6 +162,8 @@ class LinkEvaluator(ABC):
         resume_time = time.monotonic() + delay
         try:
             while True:
+                self._step_period = self._get_period()
+                self._step_deadline = time.monotonic() + _STEP_SECONDS + _TICK_SECONDS
                 try:
                     if time.monotonic() >= resume_time and await self._evaluate_readings():
                         self.failure, self._failure_count = None, 0
@@ -251,8 +171,12 @@ class LinkEvaluator(ABC):
                 except UnavailableError as error:
                     _delay_log.add_delay(self.owned.link, error)
                     self.feed.is_behind = True
-                await wait_for_event(self.feed.wakeup, _TICK_SECONDS)
+                self._is_waiting = True
+                await self.feed.wakeup.wait()
+                self.feed.wakeup.clear()
+                self._is_waiting = False
         finally:
+            self._is_waiting = False
             self._discard_state()
 
 
@@ -260,14 +184,20 @@ _Evaluator = TypeVar("_Evaluator", bound=LinkEvaluator)
 
 
 class LinkEvaluators(Generic[_Evaluator]):
-    """Runs a worker from `create_worker` for each link that this node owns."""
+    """Runs a worker from `create_worker` for each link that this node owns.
+
+    `screen_records` gets the workers whose feeds have changed in one iteration of the event loop.
+    """
 
     def __init__(
         self,
         context: NodeContext,
         data_plane: DataPlaneService,
         create_worker: Callable[[OwnedLink], _Evaluator],
+        screen_records: Callable[[list[_Evaluator]], None] | None = None,
     ) -> None:
+        self._screen_records, self._unscreened = screen_records, dict[str, _Evaluator]()
+        self._loop: asyncio.AbstractEventLoop | None = None
         self.workers: dict[str, _Evaluator] = {}
         self._context, self._data_plane, self._create_worker = context, data_plane, create_worker
         self._tasks = LinkTasks(data_plane, lambda owned: self.workers[owned.link].run())
@@ -275,7 +205,8 @@ class LinkEvaluators(Generic[_Evaluator]):
 
     async def run(self) -> None:
         """Run the workers until cancelled."""
-        await self._tasks.run()
+        self._loop = asyncio.get_running_loop()
+        await run_concurrently(self._tasks.run(), self._request_steps())
 
     def find_current_workers(self, links: Iterable[str]) -> dict[str, _Evaluator]:
         """Return the loaded workers among `links`, except those that may have been replaced."""
@@ -295,6 +226,23 @@ class LinkEvaluators(Generic[_Evaluator]):
                 return f"cannot evaluate the {subject} of link {link!r}: {worker.failure}"
         return None
 
+    async def _request_steps(self) -> None:
+        while True:
+            await wait_for_period(_TICK_SECONDS)
+            for worker in [each for each in self.workers.values() if each.is_idle]:
+                needs_step = True
+                # The step then meets the same exception, and reports it.
+                with suppress(Exception):
+                    needs_step = worker.is_idle and worker.needs_step()
+                if needs_step:
+                    worker.feed.wakeup.set()
+                    await asyncio.sleep(0)  # Other work proceeds between two links.
+
+    def _screen_feeds(self) -> None:
+        assert self._screen_records is not None
+        workers, self._unscreened = list(self._unscreened.values()), {}
+        self._screen_records(workers)
+
     def _handle_event(self, event: LinkEvent) -> None:
         if isinstance(event, OwnershipStarted):
             self.workers[event.link] = self._create_worker(event.owned)
@@ -305,7 +253,7 @@ class LinkEvaluators(Generic[_Evaluator]):
                 worker.feed.wakeup.set()
             else:
                 worker.feed.add_records(event.records)
-
-
-def _count_readings(ranges: Iterable[SensorRange]) -> int:
-    return sum(end - start for _, start, end in ranges)
+                if self._screen_records and self._loop:
+                    if not self._unscreened:
+                        self._loop.call_soon(self._screen_feeds)
+                    self._unscreened[event.link] = worker

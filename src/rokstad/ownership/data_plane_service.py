@@ -117,9 +117,12 @@ class DataPlaneService:
         owner = self._get_owner(link)
         await self._run_request(link, partial(owner.write_state, key, value, may_wait=may_wait))
 
-    async def write_records(self, link: str, records: list[Record]) -> None:
-        """Sync `records` on a majority. After `UnavailableError` they may still commit."""
-        await self._run_request(link, partial(self._get_owner(link).write_records, records))
+    async def write_records(
+        self, link: str, records: list[Record], *, may_wait: bool = False
+    ) -> None:
+        """Sync `records` on a majority, as `write_state` does."""
+        owner = self._get_owner(link)
+        await self._run_request(link, partial(owner.write_records, records, may_wait=may_wait))
 
     async def write_spooled_records(self, link: str, records: list[Record]) -> None:
         """Like `write_records`, for records that an edge collector has verified."""

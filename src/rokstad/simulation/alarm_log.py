@@ -15,7 +15,8 @@ from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.views import create_event_view
 from rokstad.delivery.schemas import TIMESTAMP_TYPE
 from rokstad.protocol.link import LinkConfig
-from rokstad.protocol.records import Record, SymbolRecord
+from rokstad.protocol.records import Record
+from rokstad.protocol.value_batches import ValueRecord
 from rokstad.simulation.runner import LocalLink
 
 _SCHEMA = pa.schema(
@@ -52,7 +53,7 @@ class LocalAlarms:
     ) -> None:
         """Evaluate the `records` that became durable at link time `second`."""
         monitor = self._monitor
-        blocks = [each for each in records if isinstance(each, SymbolRecord)]
+        blocks = [each for each in records if isinstance(each, ValueRecord)]
         history = self._local.read_blocks(list(monitor.find_history_ranges(blocks)))
         monitor.evaluate_blocks(blocks, history, now=second)
         self._local.collector.set_urgent_starts(monitor.find_urgent_starts())

@@ -15,7 +15,7 @@ from rokstad.alarms.rules import Rule
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.errors import UnavailableError
 from rokstad.node.alarms.log_reader import LogReader
-from rokstad.node.link_evaluation import ReadingFeed
+from rokstad.node.reading_feed import ReadingFeed
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps
@@ -45,6 +45,13 @@ class BranchMerger:
         self._found_time: float | None = None
         # None while the state has evaluated all stored readings. A new owner defers none.
         self._deferral_deadline: float | None = 0.0
+        # The feed's `repair_count` when every chunk was known. Only repair adds unknown ones.
+        self._checked_repair_count: int | None = None
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether no branch waits for its merge."""
+        return self._found_time is None
 
     def poll_deferral(self) -> bool:
         """Return whether the readings that repair has added must wait for a branch's chunks.
@@ -63,7 +70,7 @@ class BranchMerger:
     async def load_branch(self) -> None:
         """Read the chunks that the state does not account for, and wait briefly for repair."""
         while headers := self._find_unknown_headers():
-            self._found_time = self._found_time or time.monotonic()
+            self._found_time = time.monotonic() if self.is_idle else self._found_time
             if headers != self._headers:
                 reader = self._create_reader()
                 with suppress(UnavailableError):
@@ -184,14 +191,19 @@ class BranchMerger:
         return replay
 
     def _find_unknown_headers(self) -> set[ChunkHeader]:
+        if self._checked_repair_count == self._feed.repair_count:
+            return set()
         known, headers = self._state.chunks, self._owned.summary.chunks.values()
-        return {each for each in headers if known.get_known_end(each) < each.end}
+        unknown = {each for each in headers if known.get_known_end(each) < each.end}
+        self._checked_repair_count = None if unknown else self._feed.repair_count
+        return unknown
 
     def _has_waited(self, seconds: float) -> bool:
         return self._found_time is not None and time.monotonic() >= self._found_time + seconds
 
     def _discard_branch(self) -> None:
-        self._branch, self._headers, self._found_time = Branch(), set(), None
+        if not self.is_idle:
+            self._branch, self._headers, self._found_time = Branch(), set(), None
 
     def _create_reader(self) -> LogReader:
         return LogReader(self._store, self._owned.link, self._owned.summary.chunks.values())

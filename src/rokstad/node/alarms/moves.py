@@ -35,6 +35,13 @@ class TransferFetcher:
         self._received: list[_Answer] = []
         # A refresh outdates the shelves of every answer that was requested before its end.
         self._refresh_lock, self._refresh_count = asyncio.Lock(), 0
+        # Whether the last poll has left nothing to request or to wait for.
+        self.is_idle = False
+
+    @property
+    def valid_until(self) -> int:
+        """The link time at which the moves change."""
+        return self._moves.valid_until
 
     def update_moves(self, second: int) -> bool:
         """Give the state the moves at link time `second`, and return whether they changed."""
@@ -65,6 +72,7 @@ class TransferFetcher:
         for link, pending in requests.items():
             if link not in self._tasks or self._tasks[link].done():
                 self._tasks[link] = self._group.create_task(self._fetch_transfers(link, pending))
+        self.is_idle = not requests and all(task.done() for task in self._tasks.values())
         return any(transfer.ranges for _, _, transfer in received)
 
     async def refresh_shelves(

@@ -32,7 +32,7 @@ from rokstad.delivery.serving.service import DeliveryService
 from rokstad.errors import UnavailableError
 from rokstad.node.alarms.sites import SiteMonitor
 from rokstad.node.alarms.watchdog import LinkWatchdog
-from rokstad.node.alarms.worker import ConditionSource, LinkWorker, WorkerResources
+from rokstad.node.alarms.worker import ConditionSource, LinkWorker, WorkerResources, screen_records
 from rokstad.node.link_evaluation import LinkEvaluators
 from rokstad.notifications.dispatcher_pool import DispatcherPool
 from rokstad.notifications.mailer import Mailer
@@ -58,7 +58,8 @@ class AlarmService:
             context, data_plane, self.settings, dispatchers,
             self._estimate_second, self._list_failures, self._sources,
         )  # fmt: skip
-        self._evaluators = LinkEvaluators(context, data_plane, partial(LinkWorker, resources))
+        create_worker = partial(LinkWorker, resources)
+        self._evaluators = LinkEvaluators(context, data_plane, create_worker, screen_records)
         self.workers = self._evaluators.workers
         self._failure_checks: list[Callable[[Iterable[str]], str | None]] = []
         self.watch_evaluators("alarms", self._evaluators)
@@ -83,6 +84,11 @@ class AlarmService:
         alarms = (table.find_active_alarm(each, condition) for each in table.active_conditions)
         return [alarm.last_raise.second for alarm in alarms if alarm]
 
+    def request_step(self, link: str) -> None:
+        """Poll the sources of `link` now, if this node owns it."""
+        if worker := self.workers.get(link):
+            worker.feed.wakeup.set()
+
     def watch_evaluators(self, component: Component, evaluators: LinkEvaluators[Any]) -> None:
         """Report a failure of one of `evaluators` in the node's health, and as its link's alarm."""
         check = partial(evaluators.describe_failure, component)
@@ -97,13 +103,15 @@ class AlarmService:
         await workers[link].committer.commit_state()
 
     def _take_refusals(self, owned: OwnedLink) -> list[AlarmCondition]:
-        worker, second = self.workers[owned.link], self._estimate_second(owned)
+        worker = self.workers[owned.link]
         is_new = worker.notifier.has_new_refusal
         if not (message := "; ".join(worker.notifier.take_refusals())):
             return []
         active = worker.state.table.find_active_alarm(LINK_ADDRESS, "notification_refused")
         is_repeated = is_new and bool(active and active.acknowledgement)
-        return continue_link_alarm(active, second, message, is_repeated=is_repeated)
+        return continue_link_alarm(
+            active, self._estimate_second(owned), message, is_repeated=is_repeated
+        )
 
     def _find_down_sites(self, owned: OwnedLink) -> list[AlarmCondition] | None:
         table = self.workers[owned.link].state.table
@@ -232,6 +240,7 @@ class AlarmService:
         if isinstance(operation, ShelveAlarms):
             shelf = Shelf(response, response.wall_time + operation.duration_seconds)
             shelved = table.shelve_alarms(alarm_ids, shelf)
+            worker.feed.wakeup.set()  # The step notes when the shelf expires.
             await worker.committer.commit_state()
             return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in shelved]
         results = table.acknowledge_alarms(

@@ -1,6 +1,7 @@
 """The driver of one link's alarm monitor during one ownership."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -33,8 +34,9 @@ from rokstad.node.alarms.link_clock import LinkTimeEstimator
 from rokstad.node.alarms.log_reader import LogReader
 from rokstad.node.alarms.merger import BranchMerger
 from rokstad.node.alarms.moves import TransferFetcher
+from rokstad.node.alarms.screening import FeedScreen, screen_feeds
 from rokstad.node.clocks import vote_link_time
-from rokstad.node.link_evaluation import DEFAULT_WAKEUP_COUNT, LinkEvaluator
+from rokstad.node.link_evaluation import LinkEvaluator
 from rokstad.notifications.dispatcher_pool import DispatcherPool
 from rokstad.notifications.notifier import EventSource, LinkNotifier
 from rokstad.ownership.data_plane_service import DataPlaneService
@@ -45,7 +47,9 @@ from rokstad.protocol.rates import Limits
 from rokstad.storage.coverage import MIN_SECOND
 
 # Returns all current instances of a condition on a link, or None while they are unknown.
-ConditionSource = Callable[[OwnedLink], Iterable[AlarmCondition] | None]
+ConditionSource = Callable[[OwnedLink], Sequence[AlarmCondition] | None]
+# The answer of each source, and the link's evaluation failures.
+_Conditions = tuple[list[Sequence[AlarmCondition] | None], list[AlarmCondition]]
 
 # The period in which the observed silence of an overdue link is committed.
 _OVERDUE_COMMIT_SECONDS = 10
@@ -79,6 +83,25 @@ class LinkWorker(LinkEvaluator):
         self._time_estimator = LinkTimeEstimator(resources.context, owned.link)
         # The inventory and the rules that the monitor has.
         self._inputs: tuple[Sequence[SensorInfo], Sequence[Rule]] | None = None
+        self.screen = FeedScreen(self.feed)
+        # The conditions that the last step has applied, and those that the next one is to apply.
+        self._conditions: _Conditions = [], []
+        self._polled_conditions: _Conditions | None = None
+        # The monotonic time from which a timeout, a shelf or a move needs a step at each tick.
+        self._due_time = -math.inf
+
+    def needs_step(self) -> bool:
+        if (
+            super().needs_step()
+            or self.screen.has_unscreened_records
+            or self.committer.has_changes
+            or time.monotonic() >= self._due_time
+        ):
+            return True
+        # A source may report a condition only once.
+        if (conditions := self._poll_conditions()) != self._conditions:
+            self._polled_conditions = conditions
+        return self._polled_conditions is not None
 
     async def prepare_update(self, rules: Sequence[Rule]) -> RuleUpdate:
         """Return the update to `rules` and the current inventory, with the newest readings."""
@@ -156,13 +179,14 @@ class LinkWorker(LinkEvaluator):
         resources, states = self._resources, self.owned.summary.states
         self.state = LinkAlarmState(self._link, {key: each.value for key, each in states.items()})
         self.committer = StateCommitter(
-            resources.data_plane, self.owned, self._checkpoint, self.state, self._announce_entries
-        )
+            resources.data_plane, self.owned, self._checkpoint, self.state,
+            on_commit=self._announce_entries, is_awaited=self.feed.wakeup.is_set,
+        )  # fmt: skip
         source = EventSource(
             self.state.log,
             get_sensors=self._get_sensors,
             get_open_alarms=lambda: self.committer.open_alarms,
-            request_commit=self._request_commit,
+            request_commit=self.committer.request_commit,
             read_old_entries=self._read_old_entries,
         )
         self.notifier = LinkNotifier(source, resources.dispatchers, group)
@@ -174,13 +198,16 @@ class LinkWorker(LinkEvaluator):
     def _discard_state(self) -> None:
         super()._discard_state()
         self.committer.is_closed = True
+        self.screen.clear_ranges()
 
     async def _evaluate_readings(self) -> bool:
+        self._due_time = -math.inf
         self._update_channels()
         await self._merger.load_branch()
         monitor, feed, owned = await self._update_monitor(), self.feed, self.owned
         is_deferred = self._merger.poll_deferral()
         feed.is_behind &= not is_deferred
+        self.screen.clear_ranges()
         records, is_behind = feed.take_records(), feed.is_behind
         stored, has_more = await feed.read_missed_blocks(monitor.find_unevaluated_ranges)
         feed.is_behind |= is_deferred
@@ -194,6 +221,7 @@ class LinkWorker(LinkEvaluator):
             return False
         with self._merger.omit_repeats():
             monitor.evaluate_blocks(records, history, now=time.time())
+        due_time = -math.inf
         # Stored blocks that are still unevaluated would look like silence.
         if is_caught_up:
             second, has_time = self._resources.get_second(owned), owned.second is not None
@@ -218,18 +246,34 @@ class LinkWorker(LinkEvaluator):
             if monitor.transfers.needs_commit:
                 monitor.transfers.needs_commit = False
                 self.committer.request_commit()
+            if self._fetcher.is_idle and not monitor.transfers.needs_rule_update:
+                due_second = min(monitor.get_timeout_second(), self._fetcher.valid_until)
+                due_time = time.monotonic() + due_second - max(second, link_second)
         if owned.collector:
             owned.collector.set_urgent_starts(monitor.find_urgent_starts())
-        for condition, get_conditions in self._resources.sources.items():
-            if (alarm_conditions := get_conditions(owned)) is not None:
-                monitor.apply_conditions(condition, alarm_conditions, now=time.time())
+        self._apply_conditions(monitor)
         if is_behind:
             await self._merge_acknowledgements()
         if is_caught_up:
             await self._merge_branch()
         with self._merger.omit_repeats():
             self._acknowledgements.restore_acknowledgements(self.state)
+        watched_addresses = monitor.find_watched_addresses()
+        self.screen.set_ranges(self._get_sensors(), monitor.get_normal_ranges(), watched_addresses)
+        self._due_time = due_time if self._merger.is_idle else -math.inf
         return not has_more
+
+    def _poll_conditions(self) -> _Conditions:
+        answers = [source(self.owned) for source in self._resources.sources.values()]
+        return answers, self._resources.list_failures(self.owned)
+
+    def _apply_conditions(self, monitor: LinkMonitor) -> None:
+        self._conditions = self._polled_conditions or self._poll_conditions()
+        self._polled_conditions = None
+        active = set[Condition]().union(*self.state.table.active_conditions.values())
+        for condition, answer in zip(self._resources.sources, self._conditions[0], strict=True):
+            if answer or (answer is not None and condition in active):
+                monitor.apply_conditions(condition, answer, now=time.time())
 
     async def _vote_service_second(self) -> int:
         """Return a second that link time has reached, even if this node's clock is wrong."""
@@ -241,7 +285,8 @@ class LinkWorker(LinkEvaluator):
     async def _commit_results(self) -> None:
         failures = self._resources.list_failures(self.owned)
         apply_conditions(self.state, {}, "evaluation_failure", failures, now=time.time())
-        self.state.table.expire_shelves(now=time.time())
+        expiry_time = self.state.table.expire_shelves(now=time.time())
+        self._due_time = min(self._due_time, time.monotonic() + expiry_time - time.time())
         self._copy_actions(self.state)
         await self.committer.commit_if_due()
 
@@ -255,6 +300,10 @@ class LinkWorker(LinkEvaluator):
         has_new_moves = self._fetcher.update_moves(self._resources.get_second(self.owned))
         if not has_new_moves and monitor and inputs == self._inputs:
             return monitor
+        if monitor:
+            # These have arrived under the former rules.
+            with self._merger.omit_repeats():
+                monitor.evaluate_blocks(self.screen.take_screened_records(), now=time.time())
         update, starts = await self.prepare_update(inputs[1]), self.owned.summary.series_starts
         with self._merger.omit_repeats():
             if monitor:
@@ -270,7 +319,6 @@ class LinkWorker(LinkEvaluator):
                     lost=self.owned.summary.lost,
                 )
         is_change, self._monitor, self._inputs = self._monitor is not None, monitor, inputs
-        self.feed.wakeup_count = 1 if monitor.has_value_rules else DEFAULT_WAKEUP_COUNT
         self._publish_limits(monitor.critical_indices)
         if is_change:
             # A successor must not apply the new rules to readings already evaluated.
@@ -331,6 +379,13 @@ class LinkWorker(LinkEvaluator):
                 comment=alarm.comment,
             )
 
-    def _request_commit(self) -> None:
-        self.committer.request_commit()
-        self.feed.wakeup.set()
+
+def screen_records(workers: Iterable[LinkWorker]) -> None:
+    """Request a step of those `workers` whose new records may cause an event."""
+    screens = []
+    for worker in workers:
+        if worker.is_idle and not worker.feed.is_behind:
+            screens.append(worker.screen)
+        else:
+            worker.feed.wakeup.set()
+    screen_feeds(screens)

@@ -67,6 +67,9 @@ class DriftWorker(LinkEvaluator):
         self._replayed_departures: dict[tuple[int, bool, int], Departure] = {}
         self._data_plane, self._start_time = data_plane, time.monotonic()
 
+    def needs_step(self) -> bool:
+        return super().needs_step() or get_replay_position(self.owned.summary) is not None
+
     def get_score(self, address: int) -> float | None:
         """Return a sensor's recent residual in standard deviations, if it is being judged."""
         return self.monitor.get_score(address) if self.monitor else None
@@ -114,13 +117,10 @@ class DriftWorker(LinkEvaluator):
         if (position := get_replay_position(self.owned.summary)) is not None:
             await self._replay_upload(monitor, position)
             return False
-        monitor.receive_records(records := self.feed.take_records())
-        if self.feed.is_behind or not records:
-            monitor.evaluate_blocks()
+        monitor.evaluate_blocks(self.feed.take_records())
         blocks, has_more = await self.feed.read_missed_blocks(monitor.find_missing_ranges)
         if blocks:
-            monitor.receive_records(blocks)
-            monitor.evaluate_blocks()
+            monitor.evaluate_blocks(blocks)
         if (second := self.owned.second) is not None:
             monitor.drop_retired_sensors(second, lambda sensor: self._has_moved(sensor, second))
         return not has_more
@@ -145,8 +145,7 @@ class DriftWorker(LinkEvaluator):
                 await self._data_plane.write_records(link, [create_replay_progress(summary, start)])
             end = min(start + max(_REPLAYED_READINGS // len(self._sensors), 1), limit)
             ranges = [(sensor.address, start, end) for sensor in self._sensors]
-            monitor.receive_records(await self.feed.read_blocks(ranges))
-            monitor.evaluate_blocks()
+            monitor.evaluate_blocks(await self.feed.read_blocks(ranges))
             first = self._replayed.start if self._replay_position else start
             self._replay_position, self._replayed = end, range(first, end + 1)
             self.feed.wakeup.set()
@@ -184,6 +183,7 @@ class DriftWorker(LinkEvaluator):
             await self._alarms.record_action(self.owned.link, action)
         self._logged_acceptances.update(acceptances)
         self._publish_departures(departures)
+        self._alarms.request_step(self.owned.link)
 
     def _publish_departures(self, departures: list[Departure]) -> None:
         current = {(each.address, each.is_link_wide, each.start): each for each in departures}
