@@ -119,7 +119,8 @@ def list_excluded_readings(
     if as_json:
         print_json({"excluded": rows})
     else:
-        print_table(["Sensor", "Link", "Address", "Start", "End"], (list(r.values()) for r in rows))
+        header = ["Sensor", "Link", "Address", "Start", "End", "Branch"]
+        print_table(header, (list(row.values()) for row in rows))
 
 
 @instrument_app.command("include")
@@ -128,6 +129,9 @@ def include_readings(
     sensor_id: Annotated[str | None, typer.Argument(metavar="[ID]")] = None,
     address: Annotated[
         int | None, typer.Option(help="The sensor's device, from `rokstad instrument excluded`.")
+    ] = None,
+    branch: Annotated[
+        str | None, typer.Option(help="A second device at that address, from the same list.")
     ] = None,
     link: Annotated[str | None, typer.Option(help="Select the devices of this link.")] = None,
     dam: Annotated[str | None, typer.Option(help="Select the devices of this dam.")] = None,
@@ -143,11 +147,19 @@ def include_readings(
 
     with Client.from_directory(cluster) as client:
         result = client.include_readings(
-            sensor_id, address, link=link, dam=dam, start=start, end=end, reason=reason
+            sensor_id,
+            address,
+            branch=branch,
+            link=link,
+            dam=dam,
+            start=start,
+            end=end,
+            reason=reason,
         )
+    end_text = f"to {result.end:%Y-%m-%dT%H:%M:%SZ}" if result.end else "on"
     typer.echo(
         f"Revision {result.revision} has changed the rows from "
-        f"{result.start:%Y-%m-%dT%H:%M:%SZ} to {result.end:%Y-%m-%dT%H:%M:%SZ}."
+        f"{result.start:%Y-%m-%dT%H:%M:%SZ} {end_text}."
     )
 
 

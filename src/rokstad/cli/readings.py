@@ -25,6 +25,9 @@ def export_readings(
     address: Annotated[
         int | None, typer.Option(min=0, help="Write all that this one device has delivered.")
     ] = None,
+    branch: Annotated[
+        str | None, typer.Option(help="With --address: one of several devices at that address.")
+    ] = None,
     state: Annotated[
         list[str] | None, typer.Option(help="Write only rows in this state. Repeatable.")
     ] = None,
@@ -90,6 +93,7 @@ def export_readings(
                 step=parsed_step,
                 timezone=timezone,
                 address=address,
+                branch=branch,
                 state=cast("list[State] | None", state),
                 column=columns or None,
                 **selectors,

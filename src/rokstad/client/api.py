@@ -91,6 +91,7 @@ class QueryOptions(Selectors, total=False):
     """The selectors and the other parameters of /readings that have no keyword of their own."""
 
     address: int | None
+    branch: str | None
     state: State | Sequence[State] | None
     column: OptionalColumn | Sequence[OptionalColumn] | None
     timezone: str | None
@@ -329,6 +330,7 @@ class Client:
         sensor: str | None = None,
         address: int | None = None,
         *,
+        branch: str | None = None,
         link: str | None = None,
         dam: str | None = None,
         start: Time = None,
@@ -338,11 +340,14 @@ class Client:
         """Bring the excluded readings of a device into its sensor's series, as a new revision.
 
         Without `start` or `end`, that side stops at the readings of the sensor's other devices.
+        `branch` names a second device at `address`, which the sensor follows unless `end` is given.
         Without `address`, it takes what an abandoned spool has supplied for `lost` seconds, for
         all the devices of `sensor`, `link` or `dam`.
         """
         body = build_parameters({}, start, end)
-        body.update(sensor=sensor, address=address, link=link, dam=dam, reason=reason)
+        body.update(
+            sensor=sensor, address=address, branch=branch, link=link, dam=dam, reason=reason
+        )
         return self._send_change("POST", "installations/inclusions", body, InclusionResult)
 
     def get_annotations(

@@ -36,7 +36,7 @@ def build_parameters(
     for name, values in selectors.items():
         if name == "timezone":
             parameters[name] = None if values is None else str(convert_scalar(values))
-        elif name == "address":
+        elif name in ("address", "branch"):
             parameters[name] = convert_scalar(values)
         elif values is not None:
             parameters[name] = _list_names(name, values)

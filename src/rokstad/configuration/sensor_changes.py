@@ -29,7 +29,13 @@ from rokstad.protocol.spellings import validate_spellings
 _MAX_COMMAND_SECONDS = 60
 # The fields on which a seal depends.
 _get_sealed_fields = attrgetter(
-    "installation_id", "valid_from", "valid_until", "is_abandoned", "is_end_unsealed", "sealed_gaps"
+    "installation_id",
+    "valid_from",
+    "valid_until",
+    "is_abandoned",
+    "is_end_unsealed",
+    "sealed_gaps",
+    "sources",
 )
 
 
@@ -375,7 +381,7 @@ def _begin_installation(
     sensor = replace(
         sensor, valid_from=None, valid_until=None, installation_id=installation_id,
         is_abandoned=False, is_start_unsealed=False, is_end_unsealed=False, scheduled_start=None,
-        sealed_gaps=None, recovered_ranges=(), corrections=(), changes=(),
+        sealed_gaps=None, recovered_ranges=(), sources=(), corrections=(), changes=(),
     )  # fmt: skip
     return align_chain([predecessor, sensor])[-1] if predecessor else sensor
 

@@ -8,6 +8,8 @@ from rokstad.configuration.model import Configuration
 from rokstad.delivery.annotations import Annotation, AnnotationType
 from rokstad.delivery.times import convert_optional_second, convert_to_datetime
 from rokstad.protocol.inventory import Change, ChangeAction, SensorInfo
+from rokstad.protocol.seconds import MAX_SECOND
+from rokstad.series.branch_inclusions import format_branch
 from rokstad.series.corrections import InstallationReport
 from rokstad.series.register import needs_seal
 
@@ -74,13 +76,17 @@ class InstallationList:
 
 @dataclass(slots=True)
 class ExcludedRange:
-    """Stored readings of one device in `[start, end)`, which its sensor's series does not have."""
+    """Stored readings of one device in `[start, end)`, which its sensor's series does not have.
+
+    `branch` is null unless the address has had several flashes, or copies of one.
+    """
 
     sensor_id: str
     link: str
     address: int
     start: datetime
     end: datetime
+    branch: str | None = None
 
 
 @dataclass(slots=True)
@@ -92,11 +98,14 @@ class ExcludedList:
 
 @dataclass(slots=True)
 class InclusionResult:
-    """The new `revision` of the register, and the range in which it has changed rows."""
+    """The new `revision` of the register, and the range in which it has changed rows.
+
+    `end` is null if the sensor follows another device from `start` on.
+    """
 
     revision: int
     start: datetime
-    end: datetime
+    end: datetime | None
 
 
 @dataclass(slots=True)
@@ -130,18 +139,24 @@ def build_installation_list(sensors: Iterable[SensorInfo]) -> InstallationList:
 
 def build_excluded_list(reports: Iterable[InstallationReport]) -> ExcludedList:
     """Return a view of each excluded range."""
-    return ExcludedList(
-        [
+    views = []
+    for report in reports:
+        sensor = report.sensor
+        branches = report.sources.branches if report.sources else ()
+        named = {format_branch(each.stream_id): each.excluded for each in branches}
+        views += [
             ExcludedRange(
-                report.sensor.sensor_id,
-                report.sensor.link,
-                report.sensor.address,
-                *map(convert_to_datetime, each),
+                sensor.sensor_id,
+                sensor.link,
+                sensor.address,
+                convert_to_datetime(start),
+                convert_to_datetime(end),
+                name,
             )
-            for report in reports
-            for each in report.excluded
+            for name, ranges in [(None, report.excluded), *named.items()]
+            for start, end in ranges
         ]
-    )
+    return ExcludedList(views)
 
 
 def build_inclusion_result(
@@ -152,8 +167,9 @@ def build_inclusion_result(
     corrections = [each.corrections[-1] for each in sensors if each.corrections]
     revision = max(each.revision for each in corrections)
     newest = [each for each in corrections if each.revision == revision]
-    changed = min(each.start for each in newest), max(each.end for each in newest)
-    return InclusionResult(revision, *map(convert_to_datetime, changed))
+    start, end = min(each.start for each in newest), max(each.end for each in newest)
+    last = convert_to_datetime(end) if end < MAX_SECOND else None
+    return InclusionResult(revision, convert_to_datetime(start), last)
 
 
 def build_annotation_list(

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 
 from rokstad.alarms.conditions import AlarmCondition
@@ -19,7 +19,9 @@ from rokstad.node.clocks import vote_link_time
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, subtract_ranges
+from rokstad.series.branch_inclusions import format_branch, list_branch_reports
 from rokstad.series.register import get_installed_range, has_bounds, has_ended
+from rokstad.series.view import SeriesView
 
 # A clock disagrees with another one, or with a stored reading, beyond this difference.
 _CLOCK_TOLERANCE_SECONDS = 5
@@ -90,7 +92,7 @@ class InstallationService:
                     "brings them in."
                 )
                 alarm_conditions.append(AlarmCondition(sensor.address, boundary, message, boundary))
-        return alarm_conditions
+        return [*alarm_conditions, *_list_branch_conditions(owned.view)]
 
     def _list_bounded(self, owned: OwnedLink) -> list[SensorInfo]:
         if owned.link not in self._bounded or self._bounded[owned.link][0] is not owned.sensors:
@@ -165,6 +167,22 @@ async def abandon_backlogs(
         partial(sensor_changes.abandon_backlogs, installations=waiting, author=author)
     )
     return [configuration.links[sensor.link][sensor.address] for sensor in waiting]
+
+
+def _list_branch_conditions(view: SeriesView) -> Iterator[AlarmCondition]:
+    """Yield an event for each branch that has readings, and that no series has ever followed."""
+    for address in view.list_forked_addresses():
+        selected = {each.stream_id for each in view.get_sources(address)} | {address}
+        for branch in list_branch_reports(view, address):
+            if branch.stream_id not in selected:
+                start, name = branch.first_sample, format_branch(branch.stream_id)
+                message = (
+                    f"A new, restored or copied flash at address {address} has readings from "
+                    f"{format_time(start)} on. They are stored, but not in the series, and no "
+                    "alarm evaluates them. If it is the right device, run `rokstad instrument "
+                    f"include` with `--address {address} --branch {name}`."
+                )
+                yield AlarmCondition(address, start, message, start)
 
 
 def _validate_edges(

@@ -81,6 +81,7 @@ def has_undecided_change(source: LinkSource, configuration: Configuration, secon
     return (
         not source.has_all_seals(configuration)
         or any(has_ended(each, second) or each.is_abandoned for each in source.unsealed)
+        or bool(source.view.provisional)
         or any(source.has_unverified_prefix(each.address, MIN_SECOND) for each in source.sensors)
     )
 

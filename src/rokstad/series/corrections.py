@@ -13,6 +13,7 @@ from rokstad.errors import ConflictError, InvalidInputError
 from rokstad.protocol.inventory import Correction, SealedGaps, SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, subtract_ranges
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
+from rokstad.series.branch_inclusions import SourceReport, include_branch, report_sources
 from rokstad.series.register import get_installed_range, needs_seal
 from rokstad.series.stored import StoredSeries, intersect_ranges
 from rokstad.storage.coverage import clip_ranges
@@ -31,18 +32,26 @@ class InstallationReport(msgspec.Struct, frozen=True, array_like=True):
     excluded: list[Range]
     # The part of `excluded` whose seconds the device had reported as overwritten.
     late: list[Range]
+    sources: SourceReport | None = None
+
+    @property
+    def has_excluded_readings(self) -> bool:
+        branches = self.sources.branches if self.sources else ()
+        return bool(self.excluded) or any(each.excluded for each in branches)
 
 
 class Inclusion(NamedTuple):
     """Selects the excluded readings of an installation within `[start, end)`.
 
     Without `start` or `end`, that side stops at the readings of the other installations.
+    `branch_id` selects the readings of another device at the address; see `include_branch`.
     """
 
     link: str
     address: int
     start: int | None = None
     end: int | None = None
+    branch_id: int | None = None
 
 
 def report_installation(series: StoredSeries) -> InstallationReport:
@@ -56,6 +65,7 @@ def report_installation(series: StoredSeries) -> InstallationReport:
         series.has_backlog(series.end),
         series.list_excluded(),
         series.late,
+        report_sources(series.view, sensor.address),
     )
 
 
@@ -76,9 +86,13 @@ def include_readings(
     if list(map(_get_state, chain)) != states or any(map(needs_seal, chain)):
         raise ConflictError(f"a change of sensor {sensor_id!r} is in progress; retry")
     index = [(each.link, each.address) for each in chain].index(inclusion[:2])
-    included = _select_seconds(reports, index, inclusion)
-    extended, changed = _extend_installation(chain[index], included)
-    extended = _recover_seconds(extended, intersect_ranges(reports[index].late, included))
+    if (branch_id := inclusion.branch_id) is not None:
+        bounds = inclusion.start, inclusion.end
+        extended, changed = include_branch(chain[index], reports[index].sources, branch_id, *bounds)
+    else:
+        included = _select_seconds(reports, index, inclusion)
+        extended, changed = _extend_installation(chain[index], included)
+        extended = _recover_seconds(extended, intersect_ranges(reports[index].late, included))
     start = get_installed_range(extended)[0]
     predecessors = [_truncate_installation(each, start) for each in chain[:index]]
     corrected = sensor_changes.align_chain([*predecessors, extended, *chain[index + 1 :]])
@@ -123,8 +137,8 @@ def include_late_readings(
 
 
 def _get_state(sensor: SensorInfo) -> tuple[object, ...]:
-    bounds = get_installed_range(sensor)
-    return sensor.link, sensor.address, bounds, sensor.sealed_gaps, sensor.recovered_ranges
+    bounds, gaps = get_installed_range(sensor), sensor.sealed_gaps
+    return sensor.link, sensor.address, bounds, gaps, sensor.recovered_ranges, sensor.sources
 
 
 def _recover_seconds(sensor: SensorInfo, seconds: Sequence[Range]) -> SensorInfo:
@@ -135,7 +149,7 @@ def _recover_seconds(sensor: SensorInfo, seconds: Sequence[Range]) -> SensorInfo
 def _select_seconds(
     reports: Sequence[InstallationReport], index: int, inclusion: Inclusion
 ) -> list[Range]:
-    report, (_, address, start, end) = reports[index], inclusion
+    report, (_, address, start, end, _) = reports[index], inclusion
     sensor, available = report.sensor, list(report.excluded)
     if report.first_sample is not None and not sensor.is_abandoned:
         # The collector requests these seconds anyway, but only after the newer ones.
@@ -152,7 +166,8 @@ def _select_seconds(
         return included
     name = f"address {address} of sensor {sensor.sensor_id!r}"
     if not available:
-        raise InvalidInputError(f"{name} has no excluded readings")
+        hint = "; for those of a second device, give its branch" * report.has_excluded_readings
+        raise InvalidInputError(f"{name} has no excluded readings{hint}")
     raise InvalidInputError(
         f"{name} has excluded readings from {format_time(available[0][0])} to "
         f"{format_time(available[-1][1])}, but none that were selected; to replace the readings "

@@ -27,6 +27,8 @@ from rokstad.series.view import SeriesView, Source, clip_sources
 from rokstad.storage.coverage import Coverage, clip_ranges
 from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon
 
+_PLAIN_VIEW = SeriesView((), LinkSummary())
+
 
 @dataclass(frozen=True, slots=True)
 class SpanPlan:
@@ -80,7 +82,7 @@ class StoredSeries:
     ) -> None:
         self.sensor, self._is_device_query = sensor, is_device_query
         stream_id, (self.start, self._valid_until) = sensor.address, get_installed_range(sensor)
-        self._view = view
+        self.view = view or _PLAIN_VIEW
         self.end = self._valid_until
         self.horizon = max(MIN_SECOND, get_horizon(summary))
         self.first_sample = summary.series_starts.get(stream_id)
@@ -120,7 +122,7 @@ class StoredSeries:
     def is_sealed(self, start: int, end: int) -> bool:
         """Return whether no pending seal or revision can change a row in `[start, end)`."""
         sensor = self.sensor
-        if self._view and sensor.address in self._view.provisional and end > self.start:
+        if sensor.address in self.view.provisional and end > self.start:
             return False
         if self._is_device_query or end <= self.start:
             return True
@@ -188,12 +190,7 @@ class StoredSeries:
         if self._valid_until < end:  # No collector requests these seconds.
             undecoded = clip_ranges(undecoded, start, self._valid_until)
         lost = subtract_ranges(sampled, undecoded)
-        address, view = self.sensor.address, self._view
-        sources = (
-            clip_sources(view.get_sources(address), start, end)
-            if view
-            else [Source(address, start, end)]
-        )
+        sources = clip_sources(self.view.get_sources(self.sensor.address), start, end)
         return SpanPlan(self.sensor, start, end, uncovered, undecoded, lost, sources)
 
     def list_unsealed_gaps(self, start: int, end: int) -> list[Range]:

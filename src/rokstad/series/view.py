@@ -99,7 +99,9 @@ class SeriesView:
         stored = self.stored
         others = sorted(key for key in stored.branches if key >= MIN_BRANCH_ID)
         self._is_trivial = not (others or self._chosen)
+        self._other_ids: dict[int, list[int]] = {}
         for key in others:
+            self._other_ids.setdefault(get_address(key), []).append(key)
             self._update_first_branch(get_address(key), key)
         self.swapped_ids: dict[int, int] = {}
         for address, sources in self._sources.items():
@@ -126,6 +128,22 @@ class SeriesView:
     def get_sources(self, address: int) -> Sequence[Source]:
         """Return the consecutive sources of all seconds of `address`."""
         return self._sources.get(address) or (Source(address, MIN_SECOND, MAX_SECOND),)
+
+    def list_forked_addresses(self) -> list[int]:
+        """Return the addresses that have a branch with another id."""
+        return list(self._other_ids)
+
+    def list_branch_ids(self, address: int) -> list[int]:
+        """Return the ids that the branches of a forked address can have, and none of any other."""
+        return [address, *others] if (others := self._other_ids.get(address)) else []
+
+    def isolate_branch(self, sensor: SensorInfo, stream_id: int) -> "SeriesView":
+        """Return a view in which one branch supplies all of `sensor`. It has no other records."""
+        stored, part = self.stored, LinkSummary(states=self.stored.states.copy())
+        for name in ("covered", "lost", "series_starts", "newest", "time_errors"):
+            if (value := getattr(stored, name).get(stream_id)) is not None:
+                getattr(part, name)[stream_id] = value
+        return SeriesView([replace(sensor, sources=((MIN_SECOND, stream_id),))], part)
 
     def get_followed_id(self, address: int) -> int:
         """Return the branch that supplies the future seconds of `address`."""

@@ -10,6 +10,7 @@ from rokstad.delivery.messages import GatherRequest
 from rokstad.delivery.selection import group_addresses
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.owned import ServedLinks
+from rokstad.delivery.source import LinkSource
 from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
 from rokstad.protocol.inventory import SensorInfo
@@ -44,11 +45,7 @@ def register_report_handler(context: NodeContext, served_links: ServedLinks) -> 
                 served.sample_idle_seconds(),
                 served.has_read_quorum,
                 served_links.get_drained_second(link),
-                {
-                    series.sensor.address: report_installation(series)
-                    for series in map(served.source.get_series, addresses)
-                    if not is_excluded_only or series.list_excluded()
-                },
+                _report_installations(served.source, addresses, is_excluded_only=is_excluded_only),
             )
             for link, addresses in request.addresses.items()
             if (served := served_links.links.get(link))
@@ -81,3 +78,13 @@ async def fetch_complete_reports(
         if not answer.has_read_quorum:
             raise UnavailableError(f"link {link!r} has no recovered majority of replicas")
     return [report for each in sensors if (report := links[each.link].reports.get(each.address))]
+
+
+def _report_installations(
+    source: LinkSource, addresses: Sequence[int], *, is_excluded_only: bool
+) -> dict[int, InstallationReport]:
+    reports = {}
+    for address, series in zip(addresses, map(source.get_series, addresses), strict=True):
+        if not is_excluded_only or series.list_excluded() or source.view.list_branch_ids(address):
+            reports[address] = report_installation(series)
+    return {k: v for k, v in reports.items() if v.has_excluded_readings or not is_excluded_only}

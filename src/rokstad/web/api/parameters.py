@@ -130,6 +130,7 @@ class ReadingParameters(ExportParameters):
     address: int | None = Field(
         None, ge=0, description="Returns all that the device at this address has delivered."
     )
+    branch: str | None = Field(None, description="With `address`: one of several devices there.")
     after_sensor: str | None = Field(None, description="The sensor of the last row received.")
     after_time: str | None = Field(None, description="The timestamp of the last row received.")
     snapshot: str | None = Field(None, description="That of the response which is continued.")

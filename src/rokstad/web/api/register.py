@@ -26,6 +26,7 @@ from rokstad.delivery.serving.service import DeliveryService
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.branch_inclusions import parse_branch
 from rokstad.series.corrections import Inclusion, include_late_readings, include_readings
 from rokstad.web.api.admission import Admission, Reservations
 from rokstad.web.api.bodies import JsonBody
@@ -58,12 +59,16 @@ class InclusionRequest(msgspec.Struct, forbid_unknown_fields=True):
     Without `start` or `end`, that side stops at the readings of the sensor's other devices. `link`
     is needed only if the sensor has had that address on several links.
 
+    With `branch`, the readings are those of a second device at that address. Without `end`, the
+    sensor then follows that device.
+
     Without `address`, the devices of `sensor`, `link` or `dam` are to supply the readings that an
     abandoned spool has uploaded for `lost` seconds.
     """
 
     sensor: str | None = None
     address: int | None = None
+    branch: str | None = None
     link: str | None = None
     dam: str | None = None
     start: str | None = None
@@ -157,6 +162,8 @@ def create_register_router(
     ) -> Response:
         """Bring excluded readings into their sensors' series, as a new revision."""
         body = await _INCLUSION_BODY.read_value(request)
+        if body.branch is not None and body.address is None:
+            raise InvalidInputError(f"branch {body.branch[:60]!r} needs a sensor and an address")
         if body.sensor is not None:
             scope.require_sensors([body.sensor])
         elif body.address is not None:
@@ -182,6 +189,7 @@ def create_register_router(
                 device.address,
                 None if body.start is None else start,
                 None if body.end is None else end,
+                None if body.branch is None else parse_branch(body.branch, device.address),
             )
             reports = await fetch_complete_reports(context, sensors)
             edit = partial(include_readings, reports=reports, inclusion=inclusion)

@@ -1,0 +1,140 @@
+"""The readings of an installation's other branches, and the command that includes them."""
+
+import re
+from collections.abc import Iterable, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
+from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
+from rokstad.protocol.seconds import format_time
+from rokstad.protocol.streams import MIN_BRANCH_ID
+from rokstad.series.register import get_installed_range
+from rokstad.series.view import NO_SOURCE, SeriesView, Source, clip_sources
+from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, clip_ranges
+
+# The name of the branch whose id is its address.
+_FIRST_NAME = "first"
+
+
+class BranchReport(msgspec.Struct, frozen=True, array_like=True):
+    """A branch of an installation, and its stored seconds that the view does not select."""
+
+    stream_id: int
+    first_sample: int
+    excluded: list[Range]
+
+
+class SourceReport(msgspec.Struct, frozen=True, array_like=True):
+    """The view of an installation that has several branches."""
+
+    sources: list[Source]
+    branches: list[BranchReport]
+    # The first second of the selected branches, and their seconds without a reading or a loss.
+    first_sample: int
+    unknown: list[Range]
+    # The seconds from `first_sample` on for which they have no reading.
+    uncovered: list[Range]
+
+
+def format_branch(stream_id: int) -> str:
+    """Return the name by which an operator selects a branch of an installation."""
+    if stream_id < MIN_BRANCH_ID:
+        return _FIRST_NAME
+    return f"b{(stream_id - MIN_BRANCH_ID) // MAX_LINK_ADDRESSES:08x}"
+
+
+def parse_branch(name: str, address: int) -> int:
+    """Invert `format_branch`, or raise `InvalidInputError`."""
+    if name == _FIRST_NAME:
+        return address
+    if not re.fullmatch("b[0-9a-f]{8,12}", name):
+        raise InvalidInputError(
+            f"branch must be a name from `rokstad instrument excluded`, got {name[:60]!r}"
+        )
+    return MIN_BRANCH_ID + int(name[1:], 16) * MAX_LINK_ADDRESSES + address
+
+
+def list_branch_reports(view: SeriesView, address: int) -> list[BranchReport]:
+    """Return the branches of `address` that have readings, unless it has only one."""
+    stored, sources, reports = view.stored, view.get_sources(address), []
+    for key in view.list_branch_ids(address):
+        if covered := stored.covered.get(key):
+            selected = [(each.start, each.end) for each in sources if each.stream_id == key]
+            first_sample = min(stored.series_starts.get(key, MAX_SECOND), covered[0][0])
+            reports.append(BranchReport(key, first_sample, subtract_ranges(covered, selected)))
+    return reports
+
+
+def report_sources(view: SeriesView, address: int) -> SourceReport | None:
+    """Return what `include_branch` needs of `address`, or None if it has no other branch."""
+    if not (branches := list_branch_reports(view, address)):
+        return None
+    stored, sources = view.stored, list(view.get_sources(address))
+    covered, lost = (
+        view.select_coverage(each).get(address, []) for each in (stored.covered, stored.lost)
+    )
+    first_sample = stored.series_starts.get(sources[0].stream_id, MAX_SECOND)
+    first_sample = min([first_sample, *(each[0][0] for each in (covered, lost) if each)])
+    uncovered = find_gaps(covered, first_sample, MAX_SECOND)
+    return SourceReport(
+        sources, branches, first_sample, subtract_ranges(uncovered, lost), uncovered
+    )
+
+
+def include_branch(
+    sensor: SensorInfo, report: SourceReport | None, key: int, start: int | None, end: int | None
+) -> tuple[SensorInfo, Range]:
+    """Return `sensor` with readings of the branch `key`, and the range whose rows that changes.
+
+    Without `start`, no reading of the series is replaced. Without `end`, the installation follows
+    that branch from then on, and the seconds that the others have not supplied until then are lost.
+    """
+    name = f"branch {format_branch(key)} of sensor {sensor.sensor_id!r}"
+    branch = next((b for b in report.branches if b.stream_id == key), None) if report else None
+    if report is None or branch is None:
+        raise InvalidInputError(f"{name} has no excluded readings")
+    if end is None and key != report.sources[-1].stream_id:
+        stored_end = report.uncovered[-1][0] if report.uncovered else MIN_SECOND
+        first = max(branch.first_sample, stored_end if start is None else start)
+        if start is not None and start > max([stored_end, *(each[1] for each in branch.excluded)]):
+            raise InvalidInputError(
+                f"start must not follow the stored readings of {name}, got {format_time(start)}"
+            )
+        added = [Source(NO_SOURCE, *gap) for gap in clip_ranges(report.unknown, MIN_SECOND, first)]
+        is_whole = first <= report.first_sample and first == branch.first_sample
+        added.append(Source(key, MIN_SECOND if is_whole else first, MAX_SECOND))
+        changed = first if is_whole else added[0].start, MAX_SECOND
+    else:
+        bounds = (
+            max(report.first_sample, MIN_SECOND if start is None else start),
+            MAX_SECOND if end is None else end,
+        )
+        ranges = clip_ranges(branch.excluded, *bounds)
+        if start is None:
+            ranges = subtract_ranges(ranges, subtract_ranges(ranges, report.uncovered))
+        if not ranges:
+            raise InvalidInputError(
+                f"{name} has no excluded readings that were selected; to replace the readings of "
+                "another device, give start"
+            )
+        added, changed = [Source(key, *each) for each in ranges], (ranges[0][0], ranges[-1][1])
+    valid_from, valid_until = get_installed_range(sensor)
+    changed = max(changed[0], valid_from), min(changed[1], valid_until)
+    sources = _overlay_sources(report.sources, added)
+    return replace(sensor, sources=sources), (changed[0], max(changed))
+
+
+def _overlay_sources(old: Sequence[Source], added: Iterable[Source]) -> tuple[tuple[int, int], ...]:
+    """Return the value of `SensorInfo.sources` in which the sorted `added` replace `old`."""
+    sources, second = [], MIN_SECOND
+    for source in added:
+        sources += [*clip_sources(old, second, source.start), source]
+        second = source.end
+    starts: list[tuple[int, int]] = []
+    for source in [*sources, *clip_sources(old, second, MAX_SECOND)]:
+        if not starts or starts[-1][1] != source.stream_id:
+            starts.append((source.start, source.stream_id))
+    return tuple(starts)
