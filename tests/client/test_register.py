@@ -120,11 +120,11 @@ def test_flag_affects_aggregates_and_exports_until_it_is_undone(client, run_comm
     run_command("export", "--sensor=joint", "--error-bound", "--output", path, *format_range(8, 12))
     assert path.read_bytes().startswith(codecs.BOM_UTF8)
     assert [record[4:] for record in csv.reader(io.StringIO(path.read_text("utf-8-sig")))] == [
-        ["is_invalid", "error_bound", "flag", "note"],
-        ["false", "0.05", "", ""],
-        ["false", "0.05", "", "flood"],
-        ["true", "0.05", "'=løs", "flood"],
-        ["true", "0.05", "'=løs", ""],
+        ["is_invalid", "error_bound", "flag", "note", "time_error_seconds"],
+        ["false", "0.05", "", "", ""],
+        ["false", "0.05", "", "flood", ""],
+        ["true", "0.05", "'=løs", "flood", ""],
+        ["true", "0.05", "'=løs", "", ""],
     ]
     for _ in range(2):
         run_command("annotation", "undo", flag_id.strip())

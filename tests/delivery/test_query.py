@@ -65,7 +65,7 @@ def aggregate_model(model, step):
         values = [value for value, state in readings if state == "ok"]
         counts = Counter(state for _, state in readings)
         statistics = (min(values), np.mean(values), max(values)) if values else (None,) * 3
-        rows[key] = (*statistics, *(counts[state] for state in STATES), 0)
+        rows[key] = (*statistics, *(counts[state] for state in STATES[:4]), 0)
     return rows
 
 

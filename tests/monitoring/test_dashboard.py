@@ -141,7 +141,9 @@ def test_plot_keeps_spike_shades_missing_range_and_zooms_to_seconds(page, cluste
     page.get_by_label("Show neighbours").check()
     expect(page.locator(".plot .legend").first).to_contain_text("weir-2")
     lines = download_text(page, page.get_by_text("Download CSV")).splitlines()
-    assert lines[0].endswith("sensor_id,timestamp,value,state,is_invalid,flag,note,utc_offset")
+    assert lines[0].endswith(
+        "sensor_id,timestamp,value,state,is_invalid,flag,note,time_error_seconds,utc_offset"
+    )
     assert lines[-1].startswith("weir-2,")
 
 

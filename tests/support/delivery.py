@@ -40,12 +40,19 @@ def create_block(address, start, values, error_bound=ERROR_BOUND) -> Block:
 
 
 def list_rows(batches) -> list[tuple]:
-    """Return the rows of record batches or tables as tuples, with Unix seconds as timestamps."""
+    """Return the rows of record batches or tables as tuples, with Unix seconds as timestamps.
+
+    An aggregate omits its last two columns if they say that all its times are exact.
+    """
     rows = []
     for batch in batches:
         seconds = batch["timestamp"].cast(pa.timestamp("s")).cast(pa.int64())
         columns = batch.set_column(1, "timestamp", seconds).to_pydict().values()
-        rows += zip(*columns, strict=True)
+        is_aggregate = "uncertain_count" in batch.schema.names
+        rows += (
+            row[:-2] if is_aggregate and row[-2:] == (0, None) else row
+            for row in zip(*columns, strict=True)
+        )
     return rows
 
 
@@ -145,7 +152,11 @@ class DeliveryHarness:
 
     def get_series(self, sensor):
         is_device_query = isinstance(sensor, SelectedDevice)
-        return self.sources[sensor.link].get_series(sensor.address, is_device_query=is_device_query)
+        return self.sources[sensor.link].get_series(
+            sensor.address,
+            is_device_query=is_device_query,
+            branch_id=getattr(sensor, "branch_id", None),
+        )
 
     def read_rows(self, *arguments, **options):
         return list_rows(self.execute_query(self.plan_query(*arguments, **options)))

@@ -70,7 +70,7 @@ def export_readings(
     if is_spreadsheet and not isinstance(parsed_step, str):
         timezone = None  # Only the encoder needs it.
     selectors = Selectors(sensor=sensor, link=link, dam=dam, kind=kind)
-    columns: list[OptionalColumn] = ["flag", "note"] if step is None else []
+    columns: list[OptionalColumn] = ["flag", "note", "time_error_seconds"] if step is None else []
     if error_bound:
         columns.append("error_bound")
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Removes the staged file too.

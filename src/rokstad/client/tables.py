@@ -44,6 +44,7 @@ LATEST_SCHEMA = pa.schema(
         "is_stale": pa.bool_(),
         "is_invalid": pa.bool_(),
         "error_bound": pa.float64(),
+        "time_error_seconds": pa.float64(),
     }
 )
 GAP_SCHEMA = pa.schema(

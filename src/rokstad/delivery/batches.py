@@ -1,6 +1,6 @@
 """Conversion of symbols and aggregates to Arrow record batches, with no Python code per row."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -11,11 +11,13 @@ from rokstad.arrays import BoolArray, IntArray
 from rokstad.codec.quantizer import MISSING, reconstruct_runs
 from rokstad.delivery.annotations import AnnotationIndex, AnnotationType
 from rokstad.delivery.grids import SECONDS, Grid
-from rokstad.delivery.intervals import Intervals
+from rokstad.delivery.intervals import TIME_ERROR_SECONDS, Intervals
 from rokstad.delivery.schemas import INTERVAL_SCHEMA, READING_SCHEMA, STATES, TIMESTAMP_TYPE, State
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS
+from rokstad.protocol.records import TimeErrorRange
 from rokstad.protocol.validity import find_invalid_values
+from rokstad.series.time_errors import clip_time_errors
 
 # Symbols that exist only in delivery. With MISSING, they are consecutive in the order of STATES.
 UNDECODED = MISSING + 1
@@ -42,9 +44,15 @@ DEFAULT_ROW_OPTIONS = RowOptions()
 
 
 def build_reading_batch(
-    runs: Sequence[Run], symbols: IntArray, options: RowOptions = DEFAULT_ROW_OPTIONS
+    runs: Sequence[Run],
+    symbols: IntArray,
+    options: RowOptions = DEFAULT_ROW_OPTIONS,
+    time_errors: IntArray | None = None,
 ) -> pa.RecordBatch:
-    """Return a row per symbol in one of `options.states`. `symbols` concatenates `runs`."""
+    """Return a row per symbol in one of `options.states`.
+
+    `symbols` concatenates `runs`, and so does `time_errors` unless all are 0.
+    """
     if not runs:
         return pa.RecordBatch.from_pylist([], options.schema)
     sensors, _, row_counts = zip(*runs, strict=True)
@@ -55,6 +63,9 @@ def build_reading_batch(
     if has_nulls := is_null.any():
         is_null &= symbols <= LOST
         states[is_null] = symbols[is_null] - (MISSING - 1)
+    if time_errors is not None:
+        time_errors = np.where(is_null, 0, time_errors)
+        states[time_errors > 0] = STATES.index("uncertain")
     columns = [
         *_build_key_columns(runs, SECONDS),
         pa.array(values, mask=is_null if has_nulls else None),
@@ -67,6 +78,8 @@ def build_reading_batch(
             # Arrow converts Booleans one at a time.
             bits = pa.py_buffer(np.packbits(is_invalid & ~is_null, bitorder="little"))
             columns.append(pa.Array.from_buffers(pa.bool_(), symbols.size, [None, bits]))
+        elif name == "time_error_seconds":
+            columns.append(_build_time_error_column(time_errors, symbols.size))
         elif name == "error_bound":
             columns.append(pa.array(np.repeat(np.array(error_bounds, np.float64), row_counts)))
         else:
@@ -83,9 +96,28 @@ def build_interval_batch(runs: Sequence[Run], intervals: Intervals, grid: Grid) 
     for column in intervals[:3]:
         is_null = np.isnan(column)
         columns.append(pa.array(column, mask=is_null if is_null.any() else None))
-    return pa.RecordBatch.from_arrays(
-        [*columns, *map(pa.array, intervals[3:])], schema=INTERVAL_SCHEMA
-    )
+    columns += map(pa.array, intervals[3:-1])
+    columns.append(_build_time_error_column(intervals.time_error, intervals.time_error.size))
+    return pa.RecordBatch.from_arrays(columns, schema=INTERVAL_SCHEMA)
+
+
+def expand_time_errors(
+    runs: Sequence[Run], ranges: Mapping[str, Sequence[TimeErrorRange]]
+) -> IntArray | None:
+    """Return the `time_error` of each row, given disjoint `ranges` by sensor id, or None."""
+    if not ranges:
+        return None
+    time_errors = np.zeros(sum(run[2] for run in runs), np.int64)
+    for sensor, start, end, shift in _locate_rows(runs):
+        for each in clip_time_errors(ranges.get(sensor.sensor_id, ()), start, end):
+            time_errors[each.start + shift : each.end + shift] = each.time_error
+    return time_errors
+
+
+def _build_time_error_column(time_errors: IntArray | None, row_count: int) -> pa.Array:
+    if time_errors is None or not time_errors.any():
+        return pa.nulls(row_count, pa.float64())
+    return pa.array(TIME_ERROR_SECONDS[time_errors], mask=time_errors == 0)
 
 
 def _build_key_columns(runs: Sequence[Run], grid: Grid) -> list[pa.Array]:

@@ -1,6 +1,6 @@
 """Aggregates per interval.
 
-An owner's reply has the columns of `storage.statistics`, and then three counts.
+An owner's reply has the columns of `storage.statistics`, and then those below.
 """
 
 from collections.abc import Sequence
@@ -10,6 +10,8 @@ import numpy as np
 
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.delivery.columns import decode_columns
+from rokstad.protocol.streams import UNKNOWN_TIME_ERROR
+from rokstad.series.time_errors import convert_time_error
 from rokstad.storage.statistics import (
     INVALID_COUNT,
     STATISTIC_COUNT,
@@ -19,13 +21,18 @@ from rokstad.storage.statistics import (
 
 # The columns of a reply that count an interval's seconds without a sample, undecoded and lost.
 NO_READING_COUNT, UNDECODED_COUNT, LOST_COUNT = range(STATISTIC_COUNT, STATISTIC_COUNT + 3)
-REPLY_COLUMN_COUNT = STATISTIC_COUNT + 3
+# The number of its samples with an uncertain time, and their greatest `time_error`.
+UNCERTAIN_COUNT, TIME_ERROR = range(STATISTIC_COUNT + 3, STATISTIC_COUNT + 5)
+REPLY_COLUMN_COUNT = STATISTIC_COUNT + 5
+# The bound in seconds, by `time_error`.
+TIME_ERROR_SECONDS = np.array(list(map(convert_time_error, range(UNKNOWN_TIME_ERROR + 1))))
 
 
 class Intervals(NamedTuple):
-    """The columns of `INTERVAL_SCHEMA` after the keys. `ok_count` includes `invalid_count`.
+    """The columns of `INTERVAL_SCHEMA` after the keys.
 
-    The statistics are NaN where no reading is valid.
+    `ok_count` includes `invalid_count` and `uncertain_count`. The statistics are NaN where no
+    reading is valid.
     """
 
     minimum: FloatArray
@@ -36,6 +43,8 @@ class Intervals(NamedTuple):
     undecoded_count: IntArray
     lost_count: IntArray
     invalid_count: IntArray
+    uncertain_count: IntArray
+    time_error: IntArray
 
     def select_rows(self, indices: IntArray) -> "Intervals":
         """Return a copy of the rows at `indices`."""
@@ -61,8 +70,9 @@ class Intervals(NamedTuple):
             self.mean[target] = np.clip(mean, minimum, maximum)
         elif added_count:
             self.mean[target] = self.mean[added]
-        for counts in self[3:]:
+        for counts in self[3:-1]:
             counts[target] += counts[added]
+        self.time_error[target] = max(self.time_error[target], self.time_error[added])
 
 
 def decode_intervals(
@@ -77,4 +87,6 @@ def decode_intervals(
         columns[UNDECODED_COUNT],
         columns[LOST_COUNT],
         columns[INVALID_COUNT],
+        columns[UNCERTAIN_COUNT],
+        columns[TIME_ERROR],
     )

@@ -110,7 +110,12 @@ class LatestSamples:
         error_bounds = [series.sensor.error_bound for series in found]
         values = reconstruct_runs(np.array(symbols, np.int64), error_bounds, [1] * len(found))
         return {
-            series.sensor.address: LatestReport(second, value, max(0, now - second))
+            series.sensor.address: LatestReport(
+                second,
+                value,
+                max(0, now - second),
+                sum(each.time_error for each in series.list_time_errors(second, second + 1)),
+            )
             for series, second, value in zip(found, seconds, values.tolist(), strict=True)
         }
 

@@ -12,7 +12,7 @@ from rokstad.delivery.radio_paths import PathSummary
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import Block, TimeErrorRange
 
 # (address, start, end)
 Span = tuple[int, int, int]
@@ -55,7 +55,7 @@ class LinkDelta(_Message):
     unknown. `has_more` is true if another poll would return readings at once. `completed` lists
     the superseded installations that have no second at or after the polled position.
     `link_second` is the owner's estimate of the link's current time. `version` orders the changes
-    of all that owner's links.
+    of all that owner's links. `time_errors` has the seconds of `blocks` with an uncertain time.
     """
 
     blocks: list[Block] = []
@@ -63,6 +63,7 @@ class LinkDelta(_Message):
     has_more: bool = False
     completed: list[int] = []
     link_second: int = 0
+    time_errors: list[TimeErrorRange] = []
     version: int = 0
 
 
@@ -81,6 +82,7 @@ class ReadRequest(_Message):
     sensors: dict[int, SensorInfo] = {}
     read_id: int = 0
     is_device_query: bool = False
+    branch_id: int | None = None
 
 
 class GatherRequest(_Message):
@@ -94,8 +96,9 @@ class GatherRequest(_Message):
     # By link: the checksum of the installations at `addresses`. An owner whose inventory gives
     # another one does not answer.
     checksums: dict[str, int] = {}
-    # Whether extents include excluded readings.
+    # Whether extents include excluded readings, and the one branch that they are to have.
     is_device_query: bool = False
+    branch_id: int | None = None
     # By link and address: the seconds whose readings extremes omit.
     flagged: dict[str, dict[int, list[Range]]] = {}
 
@@ -120,6 +123,7 @@ class LatestReport(_Message):
     second: int
     value: float
     age: int
+    time_error: int = 0
 
 
 class LinkReport(_Message):

@@ -22,6 +22,7 @@ from rokstad.protocol.inventory import SensorInfo, is_in_service
 from rokstad.protocol.validity import find_invalid_values
 from rokstad.series.register import get_installed_range, has_start
 from rokstad.series.stored import GapReport
+from rokstad.series.time_errors import convert_time_error
 
 # More than the gaps that `a51c5a4` left in the longest backlog of a link.
 MAX_GAPS = 1_000_000
@@ -148,15 +149,17 @@ def build_latest_list(
         value = views.convert_to_json_float(report.value)
         flags = annotations.find_annotations("flag", sensor, report.second, report.second + 1)
         delay = compute_delay(newest[sensor.sensor_id], report.age)
+        time_error = 0 if value is None else report.time_error
         by_id[sensor.sensor_id] = views.LatestReading(
             sensor.sensor_id,
             convert_to_datetime(report.second),
             value,
-            "no_reading" if value is None else "ok",
+            "no_reading" if value is None else "uncertain" if time_error else "ok",
             report.age,
             is_stale=value is None or _is_late(delay, max_age),
             is_invalid=value is not None and (is_invalid or bool(flags)),
             error_bound=sensor.error_bound,
+            time_error_seconds=views.convert_to_json_float(convert_time_error(time_error)),
         )
     return views.LatestList(list(by_id.values()), _list_unavailable_links(sensors, reports))
 

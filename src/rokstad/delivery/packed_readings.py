@@ -13,11 +13,13 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from rokstad.arrays import IntArray
 from rokstad.codec.packing import unpack_symbols
 from rokstad.delivery.annotations import Annotation, AnnotationIndex, AnnotationType
-from rokstad.delivery.batches import RowOptions, Run, build_reading_batch
+from rokstad.delivery.batches import RowOptions, Run, build_reading_batch, expand_time_errors
 from rokstad.delivery.columns import decode_columns
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import TimeErrorRange
 
 # The request header with which a client offers a version. Without a match, it gets plain rows.
 PACKING_HEADER, PACKING_VERSION = "Rokstad-Packing", "1"
@@ -36,21 +38,20 @@ class _Blocks(msgspec.Struct, array_like=True):
     # The sensor id, error bound, first second and row count of each of `payloads`.
     runs: list[tuple[str, float, int, int]]
     payloads: list[bytes]
+    time_errors: Mapping[str, Sequence[TimeErrorRange]] = {}
 
 
 def build_batch_from_replies(
     runs: Sequence[Run], replies: Mapping[str, bytes], options: RowOptions
 ) -> pa.RecordBatch:
     """Return the rows of `runs`, given the encoded symbols of each link's runs."""
-    symbols = {link: decode_columns(reply)[0] for link, reply in replies.items()}
-    if len(symbols) == 1:
-        return build_reading_batch(runs, symbols.popitem()[1], options)
-    parts = []
-    for sensor, _, row_count in runs:
-        parts.append(symbols[sensor.link][:row_count].data)
-        symbols[sensor.link] = symbols[sensor.link][row_count:]
-    # `np.concatenate` would release the GIL for each part, and wait for the event loop.
-    return build_reading_batch(runs, np.frombuffer(b"".join(parts), np.int64), options)
+    # A second column has the time errors, unless all are 0.
+    tables = {link: decode_columns(reply) for link, reply in replies.items()}
+    symbols = _order_rows(runs, {link: table[0] for link, table in tables.items()})
+    if all(len(table) == 1 for table in tables.values()):
+        return build_reading_batch(runs, symbols, options)
+    time_errors = {link: table[1:].sum(axis=0) for link, table in tables.items()}
+    return build_reading_batch(runs, symbols, options, _order_rows(runs, time_errors))
 
 
 def pack_readings(
@@ -77,10 +78,12 @@ def unpack_readings(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
     return build_batch_from_replies(page.runs, page.replies, options)
 
 
-def pack_blocks(runs: Sequence[Run], payloads: list[bytes]) -> pa.RecordBatch:
+def pack_blocks(
+    runs: Sequence[Run], payloads: list[bytes], time_errors: Mapping[str, Sequence[TimeErrorRange]]
+) -> pa.RecordBatch:
     """Return a stream's blocks as a batch, which is empty if there are none."""
     headers = [(each.sensor_id, each.error_bound, start, count) for each, start, count in runs]
-    return _build_packed_batch(_Blocks(headers, payloads)) if runs else _EMPTY_BATCH
+    return _build_packed_batch(_Blocks(headers, payloads, time_errors)) if runs else _EMPTY_BATCH
 
 
 def unpack_blocks(batch: pa.RecordBatch) -> pa.RecordBatch:
@@ -92,7 +95,20 @@ def unpack_blocks(batch: pa.RecordBatch) -> pa.RecordBatch:
         (SensorInfo(sensor_id, "", "", "", error_bound=error_bound), start, count)
         for sensor_id, error_bound, start, count in blocks.runs
     ]
-    return build_reading_batch(runs, unpack_symbols(blocks.payloads))
+    time_errors = expand_time_errors(runs, blocks.time_errors)
+    return build_reading_batch(runs, unpack_symbols(blocks.payloads), time_errors=time_errors)
+
+
+def _order_rows(runs: Sequence[Run], columns: dict[str, IntArray]) -> IntArray:
+    """Return the rows of `runs`, which it removes from the `columns` of their links."""
+    if len(columns) == 1:
+        return columns.popitem()[1]
+    parts = []
+    for sensor, _, row_count in runs:
+        parts.append(columns[sensor.link][:row_count].data)
+        columns[sensor.link] = columns[sensor.link][row_count:]
+    # `np.concatenate` would release the GIL for each part, and wait for the event loop.
+    return np.frombuffer(b"".join(parts), np.int64)
 
 
 def _build_packed_batch(content: _Page | _Blocks) -> pa.RecordBatch:

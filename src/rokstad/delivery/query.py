@@ -78,6 +78,7 @@ class Page:
                     [],
                     self.grid,
                     is_device_query=isinstance(sensor, SelectedDevice),
+                    branch_id=sensor.branch_id if isinstance(sensor, SelectedDevice) else None,
                 )
             request = requests[sensor.link]
             request.spans.append((sensor.address, start, end))

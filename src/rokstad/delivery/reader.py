@@ -3,7 +3,7 @@
 The store can hold blocks that no majority has yet. Only the covered part of a plan is returned.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import accumulate, pairwise
 
 import msgspec
@@ -17,10 +17,10 @@ from rokstad.delivery.batches import LOST, UNDECODED
 from rokstad.delivery.columns import encode_columns
 from rokstad.delivery.grids import Grid, find_indices, list_edges
 from rokstad.errors import UnavailableError
-from rokstad.protocol.ranges import subtract_ranges
+from rokstad.protocol.ranges import Range, subtract_ranges
 from rokstad.protocol.records import Block
 from rokstad.series.reads import read_series_statistics
-from rokstad.series.stored import SpanPlan
+from rokstad.series.stored import SpanPlan, intersect_ranges
 from rokstad.steps import Steps
 from rokstad.storage.coverage import Coverage
 from rokstad.storage.range_arrays import count_seconds
@@ -41,7 +41,9 @@ class PlannedRead(msgspec.Struct, array_like=True):
 def read_page(store: Store, read: PlannedRead) -> Steps[bytes]:
     """Return the encoded symbols of `read`, or with a grid the columns of `intervals`."""
     if read.grid is None:
-        return encode_columns([read_symbols(store, read.link, read.plans)])
+        return encode_columns(
+            [read_symbols(store, read.link, read.plans), *_list_time_errors(read.plans)]
+        )
     row_indices = [find_indices(read.grid, plan.start, plan.end) for plan in read.plans]
     offsets = np.cumsum([0, *map(len, row_indices)])
     result = np.empty((intervals.REPLY_COLUMN_COUNT, offsets[-1]), np.int64)
@@ -84,6 +86,18 @@ def read_blocks(store: Store, link: str, plans: Sequence[SpanPlan]) -> list[Bloc
     ]
 
 
+def _list_time_errors(plans: Sequence[SpanPlan]) -> list[IntArray]:
+    """Return a column with the `time_error` of each second, unless all are 0."""
+    if not any(plan.time_errors for plan in plans):
+        return []
+    column, offset = np.zeros(sum(plan.end - plan.start for plan in plans), np.int64), 0
+    for plan in plans:
+        for each in plan.time_errors:
+            column[offset:][each.start - plan.start : each.end - plan.start] = each.time_error
+        offset += plan.end - plan.start
+    return [column]
+
+
 def _group_plans(row_indices: Sequence[range]) -> list[tuple[range, list[int]]]:
     """Return the indices of the plans that share a read, with the intervals that enclose them.
 
@@ -119,16 +133,32 @@ def _read_intervals(
     )
     columns = np.zeros((intervals.REPLY_COLUMN_COUNT, *statistics.shape[1:]), np.int64)
     columns[:STATISTIC_COUNT] = statistics
-    if rows := list(flagged):
+
+    def count_samples(ranges: Mapping[int, Sequence[Range]]) -> Steps[IntArray]:
+        """Return the number of samples in each cell, given the seconds of some rows."""
+        selected = [sensors[row] for row in ranges], [sources[row] for row in ranges]
         others = yield from read_series_statistics(
-            store,
-            read.link,
-            [sensors[row] for row in rows],
-            [sources[row] for row in rows],
-            edges,
-            list(flagged.values()),
+            store, read.link, *selected, edges, list(ranges.values())
         )
-        columns[INVALID_COUNT, rows] += others[VALID_COUNT] + others[INVALID_COUNT]
+        counts = np.zeros(columns.shape[1:], np.int64)
+        counts[list(ranges)] = others[VALID_COUNT] + others[INVALID_COUNT]
+        return counts
+
+    if flagged:
+        columns[INVALID_COUNT] += yield from count_samples(flagged)
+    for time_error in sorted({each.time_error for plan in plans for each in plan.time_errors}):
+        uncertain = {
+            row: intersect_ranges(plan.list_covered(), ranges)
+            for row, plan in enumerate(plans)
+            if (
+                ranges := sorted(
+                    (r.start, r.end) for r in plan.time_errors if r.time_error == time_error
+                )
+            )
+        }
+        counts = yield from count_samples(uncertain)
+        columns[intervals.UNCERTAIN_COUNT] += counts
+        columns[intervals.TIME_ERROR][counts > 0] = time_error
     for row, plan in enumerate(plans):
         if plan.undecoded:
             columns[intervals.UNDECODED_COUNT, row] = count_seconds(plan.undecoded, edges)

@@ -6,8 +6,8 @@ from typing import Literal, get_args
 import numpy as np
 import pyarrow as pa
 
-State = Literal["ok", "no_reading", "undecoded", "lost"]
-OptionalColumn = Literal["is_invalid", "error_bound", "flag", "note"]
+State = Literal["ok", "no_reading", "undecoded", "lost", "uncertain"]
+OptionalColumn = Literal["is_invalid", "error_bound", "flag", "note", "time_error_seconds"]
 
 STATES: tuple[State, ...] = get_args(State)
 ROW_COUNT_HEADER = "Rokstad-Row-Count"
@@ -36,6 +36,7 @@ _OPTIONAL_TYPES: dict[OptionalColumn, pa.DataType] = {
     "error_bound": pa.float64(),
     "flag": _TEXT_TYPE,
     "note": _TEXT_TYPE,
+    "time_error_seconds": pa.float64(),
 }
 
 READING_SCHEMA = pa.schema(
@@ -45,7 +46,8 @@ INTERVAL_SCHEMA = pa.schema(
     [
         *_KEY_FIELDS,
         *((name, pa.float64()) for name in ("min", "mean", "max")),
-        *((f"{name}_count", pa.int64()) for name in (*STATES, "invalid")),
+        *((f"{name}_count", pa.int64()) for name in (*STATES[:-1], "invalid", "uncertain")),
+        ("time_error_seconds", pa.float64()),
     ]
 )
 

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.branch_inclusions import parse_branch
 from rokstad.series.register import get_installed_range, get_revision, has_bounds
 
 # A longer selection builds its sensors on each access, so that it takes little memory.
@@ -60,10 +61,14 @@ def group_addresses(sensors: Iterable[SensorInfo]) -> dict[str, list[int]]:
 
 
 class SelectedDevice(SensorInfo, frozen=True):
-    """An installation whose query includes its excluded readings."""
+    """An installation whose query includes its excluded readings, or those of one branch."""
+
+    branch_id: int | None = None
 
 
-def select_device(sensors: Iterable[SensorInfo], address: int) -> list[SensorInfo]:
+def select_device(
+    sensors: Iterable[SensorInfo], address: int, branch: str | None = None
+) -> list[SensorInfo]:
     """Return the one installation at `address`, with its readings outside the sensor's series."""
     matches = [sensor for sensor in sensors if sensor.address == address]
     if len(matches) != 1:
@@ -72,7 +77,8 @@ def select_device(sensors: Iterable[SensorInfo], address: int) -> list[SensorInf
             f"{len(matches)} matches; select its sensor or link"
         )
     device = SelectedDevice(*msgspec.structs.astuple(matches[0]))
-    return [msgspec.structs.replace(device, valid_from=None)]
+    branch_id = None if branch is None else parse_branch(branch, address)
+    return [msgspec.structs.replace(device, valid_from=None, branch_id=branch_id)]
 
 
 class Catalog:

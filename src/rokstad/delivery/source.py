@@ -17,6 +17,7 @@ from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
 from rokstad.protocol.records import (
     DEFERRED_BACKLOGS_KEY,
     Block,
+    Branch,
     Envelope,
     LinkSummary,
     LogChunk,
@@ -24,6 +25,7 @@ from rokstad.protocol.records import (
     NewestReading,
     RateRecord,
     Record,
+    TimeErrorRange,
 )
 from rokstad.series.recoveries import Recovery
 from rokstad.series.register import (
@@ -44,7 +46,7 @@ _MAX_CACHED_SECONDS = 600
 # A stream that is catching up reads a sensor up to the next multiple, as the archive stores it.
 _CATCH_UP_SECONDS = 3600
 # The records that change neither the rows of a stream nor the seconds at which it waits.
-_UNSTREAMED_TYPES = frozenset({RateRecord, LogChunk, Envelope})
+_UNSTREAMED_TYPES = frozenset({RateRecord, LogChunk, Envelope, Branch, TimeErrorRange})
 
 
 class LinkSource:
@@ -124,13 +126,17 @@ class LinkSource:
                 del blocks[:-_CACHED_BLOCK_COUNT]
         return is_changed
 
-    def get_series(self, address: int, *, is_device_query: bool = False) -> StoredSeries:
+    def get_series(
+        self, address: int, *, is_device_query: bool = False, branch_id: int | None = None
+    ) -> StoredSeries:
         """Return the series of `address`, which a sender with a newer inventory may name."""
         if not 0 <= address < len(self.sensors):
             raise UnavailableError(f"its owner's inventory has no address {address} yet")
-        return StoredSeries(
-            self.sensors[address], self._summary, self.view, is_device_query=is_device_query
-        )
+        sensor, summary, view = self.sensors[address], self._summary, self.view
+        if branch_id is not None:
+            view = view.isolate_branch(sensor, branch_id)
+            summary = view.select_summary(view.stored)
+        return StoredSeries(sensor, summary, view, is_device_query=is_device_query)
 
     def has_all_seals(self, configuration: Configuration) -> bool:
         """Return whether `sensors` has every boundary that an owner of the link has sealed.
@@ -201,7 +207,9 @@ class LinkSource:
         """Return the state of each span, or raise UnavailableError if one is not yet certain."""
         plans = []
         for address, start, end in request.spans:
-            series = self.get_series(address, is_device_query=request.is_device_query)
+            series = self.get_series(
+                address, is_device_query=request.is_device_query, branch_id=request.branch_id
+            )
             sensor = request.sensors.get(address, series.sensor)
             is_installed = series.start <= start and end <= series.end
             if not is_installed or sensor.corrections != series.sensor.corrections:
@@ -272,6 +280,8 @@ class LinkSource:
                 if position == LATEST and address in delta.waiting:
                     delta.blocks.append(Block(address, start, start, b""))  # Sets the position.
                 continue
+            if address in self._summary.time_errors:
+                delta.time_errors += self.get_series(address).list_time_errors(start, stop)
             row_count += stop - start
             delta.has_more |= stop < end or address in poll.superseded
         delta.has_more |= bool(delta.completed)

@@ -10,7 +10,13 @@ from itertools import chain, islice
 import pyarrow as pa
 
 from rokstad.codec.packing import pack_symbols, unpack_symbols
-from rokstad.delivery.batches import DEFAULT_ROW_OPTIONS, RowOptions, Run, build_reading_batch
+from rokstad.delivery.batches import (
+    DEFAULT_ROW_OPTIONS,
+    RowOptions,
+    Run,
+    build_reading_batch,
+    expand_time_errors,
+)
 from rokstad.delivery.cursor import LATEST, Cursor, encode_cursor
 from rokstad.delivery.messages import LinkDelta, LinkPoll
 from rokstad.delivery.packed_readings import PACKED_SCHEMA, pack_blocks
@@ -24,7 +30,7 @@ from rokstad.delivery.times import (
 )
 from rokstad.delivery.views import ChangedRange, Checkpoint, WaitingSensor
 from rokstad.errors import UnavailableError
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import Block, TimeErrorRange
 from rokstad.series.register import find_changed_ranges
 
 MAX_LISTED_WAITING = 100
@@ -78,9 +84,15 @@ class OrderedStream:
     ) -> pa.RecordBatch:
         """Advance by the answers to the outstanding polls, and return their readings."""
         runs, payloads = self.advance_positions(deltas)
+        ranges: dict[str, list[TimeErrorRange]] = {}
+        for link, delta in deltas.items():
+            for each in delta.time_errors:
+                sensor_id = self.catalog.links[link][each.stream_id].sensor_id
+                ranges.setdefault(sensor_id, []).append(each)
         if options.schema is PACKED_SCHEMA:
-            return pack_blocks(runs, payloads)
-        return build_reading_batch(runs, unpack_symbols(payloads), options)
+            return pack_blocks(runs, payloads, ranges)
+        time_errors = expand_time_errors(runs, ranges)
+        return build_reading_batch(runs, unpack_symbols(payloads), options, time_errors)
 
     def advance_positions(self, deltas: Mapping[str, LinkDelta]) -> tuple[list[Run], list[bytes]]:
         """Like `apply_deltas`, but return the run and the payload of each block."""

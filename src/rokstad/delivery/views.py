@@ -75,11 +75,12 @@ class LatestReading:
     sensor_id: str
     timestamp: datetime | None = None
     value: JsonFloat | None = None
-    state: Literal["ok", "no_reading"] | None = None
+    state: Literal["ok", "no_reading", "uncertain"] | None = None
     age: int | None = None
     is_stale: bool | None = None
     is_invalid: bool | None = None
     error_bound: float | None = None
+    time_error_seconds: JsonFloat | None = None
 
 
 @dataclass(slots=True)

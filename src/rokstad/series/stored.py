@@ -15,7 +15,7 @@ import msgspec
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
-from rokstad.protocol.records import Envelope, LinkSummary, NewestReading
+from rokstad.protocol.records import Envelope, LinkSummary, NewestReading, TimeErrorRange
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.series.register import (
     get_installed_range,
@@ -23,6 +23,7 @@ from rokstad.series.register import (
     has_ended,
     has_unsealed_gaps,
 )
+from rokstad.series.time_errors import clip_time_errors, separate_time_errors
 from rokstad.series.view import SeriesView, Source, clip_sources
 from rokstad.storage.coverage import Coverage, clip_ranges
 from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon
@@ -46,6 +47,8 @@ class SpanPlan:
     lost: list[Range]
     # The branches under which its seconds are stored.
     sources: list[Source]
+    # Disjoint. They can include seconds without a reading.
+    time_errors: list[TimeErrorRange]
 
     @property
     def address(self) -> int:
@@ -90,6 +93,7 @@ class StoredSeries:
         self._lost = summary.lost.get(stream_id, [])
         self._newest = summary.newest.get(stream_id)
         self._envelopes = summary.envelopes.get(stream_id, ())
+        self._time_errors = summary.time_errors.get(stream_id, ())
         self._recovered = sensor.recovered_ranges
         self._has_late_upload = LATE_UPLOAD_KEY in summary.states
         self._sealed_gaps: tuple[Range, ...] = ()
@@ -191,7 +195,21 @@ class StoredSeries:
             undecoded = clip_ranges(undecoded, start, self._valid_until)
         lost = subtract_ranges(sampled, undecoded)
         sources = clip_sources(self.view.get_sources(self.sensor.address), start, end)
-        return SpanPlan(self.sensor, start, end, uncovered, undecoded, lost, sources)
+        return SpanPlan(
+            self.sensor,
+            start,
+            end,
+            uncovered,
+            undecoded,
+            lost,
+            sources,
+            self.list_time_errors(start, end),
+        )
+
+    def list_time_errors(self, start: int, end: int) -> list[TimeErrorRange]:
+        """Return the disjoint parts of `[start, end)` whose timestamps are uncertain."""
+        ranges = self._time_errors
+        return separate_time_errors(clip_time_errors(ranges, start, end)) if ranges else []
 
     def list_unsealed_gaps(self, start: int, end: int) -> list[Range]:
         """Return the seconds of `[start, end)` for which an absent replica may have a block."""

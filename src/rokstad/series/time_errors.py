@@ -1,7 +1,9 @@
 """The error of the timestamps of stored seconds, from the streams that supplied them."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 
+from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.records import Block, Branch, Envelope, NewestReading, Record, TimeErrorRange
 from rokstad.protocol.streams import MIN_BRANCH_ID, NO_PARENT, UNKNOWN_TIME_ERROR
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND
@@ -43,3 +45,18 @@ def clip_time_errors(
         for each in ranges
         if each.start < end and start < each.end
     ]
+
+
+def separate_time_errors(ranges: Iterable[TimeErrorRange]) -> list[TimeErrorRange]:
+    """Return disjoint ranges with the greatest error of each second of one series."""
+    separated, assigned = [], list[Range]()
+    for each in sorted(ranges, key=lambda each: -each.time_error):
+        gaps = find_gaps(assigned, each.start, each.end)
+        separated += [TimeErrorRange(each.stream_id, *gap, each.time_error) for gap in gaps]
+        add_range(assigned, each.start, each.end)
+    return separated
+
+
+def convert_time_error(time_error: int) -> float:
+    """Return the bound in seconds, which is NaN for an exact time and infinite if it is unknown."""
+    return {0: math.nan, UNKNOWN_TIME_ERROR: math.inf}.get(time_error, 2.0**time_error)

@@ -124,7 +124,9 @@ class GatherHandlers:
         """Yield the links that wait for no seal. The sender repeats the request for the others."""
         async for link, served in self._iterate_answerable(request):
             installations = [
-                served.source.get_series(address, is_device_query=request.is_device_query)
+                served.source.get_series(
+                    address, is_device_query=request.is_device_query, branch_id=request.branch_id
+                )
                 for address in request.addresses[link]
             ]
             if served.source.has_all_seals(self._context.configuration) and all(
@@ -150,7 +152,7 @@ class GatherHandlers:
             return None
         if request.is_partial or all(
             served.source.get_series(
-                address, is_device_query=request.is_device_query
+                address, is_device_query=request.is_device_query, branch_id=request.branch_id
             ).is_fully_covered(request.start, request.end)
             and not served.source.has_unverified_prefix(address, request.start, request.end)
             for address in addresses

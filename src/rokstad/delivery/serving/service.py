@@ -197,8 +197,9 @@ class DeliveryService:
         is_wide = is_wide_query(count, min(end, int(time.time())) - start)
         workers = self.large_query_workers if is_wide else self.query_workers
         addresses = await workers.run_sized(group_addresses, sensors, sensor_count=count)
-        is_device_query = count == 1 and isinstance(sensors[0], SelectedDevice)
-        request = GatherRequest(addresses, start, end, is_device_query=is_device_query)
+        request = GatherRequest(addresses, start, end)
+        if count == 1 and isinstance(device := sensors[0], SelectedDevice):
+            request.is_device_query, request.branch_id = True, device.branch_id
         extents = await calls.gather_from_owners(self._context, calls.EXTENTS, request)
         options = RowOptions(schema, states, self.get_annotations())
         return await workers.run_sized(

@@ -23,14 +23,14 @@ from rokstad.series.register import get_installed_range
 PAYLOAD_VERSION = 1
 MAX_MESSAGE_READINGS = 600
 # The columns that `PayloadEncoder` reads.
-FEED_SCHEMA = get_stream_schema(["is_invalid"])
+FEED_SCHEMA = get_stream_schema(["is_invalid", "time_error_seconds"])
 
 # The longest gap of a slow sensor that a message spans. Its nulls are as large as a header.
 _MAX_GAP_SECONDS = 30
 # An upper bound for a value with its comma.
 _MAX_VALUE_BYTES = 25
 # An upper bound for a payload without its id, unit and values.
-_MAX_FIXED_BYTES = 150
+_MAX_FIXED_BYTES = 190
 _SAFE_PUNCTUATION = "".join(set(string.punctuation) - set("/+#%"))
 
 
@@ -41,17 +41,19 @@ def format_topic(prefix: str, sensor: SensorInfo) -> str:
 
 
 class PayloadEncoder:
-    """Splits a batch into runs of consecutive seconds of one sensor, state and validity."""
+    """Splits a batch into runs of consecutive seconds of one sensor with equal properties."""
 
     def __init__(self, readings: pa.RecordBatch) -> None:
         sensor_ids, self._states = readings["sensor_id"], readings["state"]
         self._seconds = readings["timestamp"].cast(pa.int64()).to_numpy() // MICROSECONDS
         self._values = readings["value"].to_numpy(zero_copy_only=False)
         self._is_invalid = readings["is_invalid"].to_numpy(zero_copy_only=False)
+        self._time_errors = readings["time_error_seconds"].fill_null(0.0).to_numpy()
         is_gap_state = [each == "no_reading" for each in self._states.dictionary.to_pylist()]
         self._is_gap = np.array(is_gap_state)[self._states.indices.to_numpy()]
         is_boundary = np.ones(readings.num_rows + 1, np.bool_)
         is_boundary[1:-1] = (np.diff(self._seconds) != 1) | np.diff(self._is_invalid)
+        is_boundary[1:-1] |= self._time_errors[1:] != self._time_errors[:-1]
         for column in (sensor_ids, self._states):
             is_boundary[1:-1] |= np.diff(column.indices.to_numpy()) != 0
         self.row_ranges: dict[str, list[tuple[int, int]]] = defaultdict(list)
@@ -90,6 +92,7 @@ class PayloadEncoder:
                 and rows.stop - first <= max_count
                 and self._seconds[last] - self._seconds[first] == last - first
                 and self._is_invalid[first] == self._is_invalid[last]
+                and self._time_errors[first] == self._time_errors[last]
                 and not (math.isnan(self._values[first]) or math.isnan(self._values[last]))
             ):
                 joined = range(first, rows.stop)
@@ -127,4 +130,6 @@ class PayloadEncoder:
             "is_invalid": bool(self._is_invalid[start]),
             "values": elements,
         }
+        if time_error := self._time_errors[start]:
+            payload["time_error_seconds"] = convert_to_json_float(float(time_error))
         return msgspec.json.encode(payload), range(second, second + len(elements))

@@ -109,8 +109,10 @@ async def _answer_query(
     sensors = await admission.admit_query(reservations, scope, parameters)
     if parameters.address is not None:
         sensors = await delivery.query_workers.run_function(
-            select_device, sensors, parameters.address
+            select_device, sensors, parameters.address, parameters.branch
         )
+    elif parameters.branch is not None:
+        raise InvalidInputError(f"branch {parameters.branch[:60]!r} needs an address")
     workers, snapshot = delivery.query_workers, None
     if parameters.snapshot is not None:
         snapshot = await workers.run_function(decode_snapshot, parameters.snapshot)

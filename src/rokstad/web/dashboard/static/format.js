@@ -49,3 +49,9 @@ export function formatSentence(message) {
 export function formatKind({ kind, unit }) {
   return unit ? `${kind} (${unit})` : kind;
 }
+
+// Returns a suffix for the time of a reading or an interval, which is empty if that is exact.
+export function formatTimeError({ time_error_seconds: seconds }) {
+  if (seconds == null) return "";
+  return seconds === "Infinity" ? " (time unknown)" : ` ± ${formatDuration(seconds)}`;
+}

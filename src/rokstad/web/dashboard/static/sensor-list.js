@@ -50,6 +50,9 @@ export async function loadSensors(selectors) {
 
 export function renderValue({ latest, unit, problem }) {
   const text = formatReading({ latest, unit });
+  if (problem === null && latest.state === "uncertain") {
+    return createElement("span", {}, text, " ", createBadge("Time uncertain", "warning"));
+  }
   if (problem === null) return text;
   const badge = createBadge(problem, problem === "Retired" ? "" : "warning");
   const value = latest.value != null && [" ", createElement("s", {}, text)];

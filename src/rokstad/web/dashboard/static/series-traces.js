@@ -1,6 +1,6 @@
 // Plotly traces and shapes for the points that `loadSeries` returns for one sensor.
 
-import { countDecimals } from "./format.js";
+import { countDecimals, formatTimeError } from "./format.js";
 import { escapeLabel, getSeverityColor } from "./plotting.js";
 import { LIMIT_LABELS } from "./rule-labels.js";
 import { findRuns } from "./sampling-gaps.js";
@@ -11,6 +11,7 @@ const RANGE_STYLES = {
   undecoded: { name: "Undecoded, being requested", color: "#f2b233" },
   lost: { name: "Lost", color: "#b3261e" },
   invalid: { name: "Invalid, left out", color: "#a8744f" },
+  uncertain: { name: "Time uncertain", color: "#7b5cb8" },
   pending: { name: "Not yet received", color: "#c5ced6" },
 };
 
@@ -21,7 +22,7 @@ export function createLineTrace(sensor, rows, line) {
     name: escapeLabel(sensor.sensor_id),
     x: rows.map((row) => row.x),
     y: values,
-    customdata: rows.map((row) => formatInstant(row.start)),
+    customdata: rows.map((row) => formatInstant(row.start) + formatTimeError(row)),
     mode: values.some((value, index) => value !== null && isIsolated(index))
       ? "lines+markers"
       : "lines",

@@ -103,7 +103,9 @@ export async function loadSeries(sensors, range, minimumStep = 1) {
   });
   const isAggregated = isCalendar ||
     (range[1] - range[0]) * sensors.length > MAX_DOWNLOAD_ROW_COUNT;
-  const csvRows = isAggregated ? {} : { step: null, column: ["flag", "note"] };
+  const csvRows = isAggregated
+    ? {}
+    : { step: null, column: ["flag", "note", "time_error_seconds"] };
   const listInstallations = ({ sensor_id: id }) =>
     installations.filter((each) => each.sensor_id === id);
 

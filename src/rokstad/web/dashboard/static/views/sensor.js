@@ -3,7 +3,7 @@ import { createAlarmLog } from "../alarm-log.js";
 import { createAnnotationList } from "../annotations.js";
 import { createAnchor, createCaption, createElement, createHeading, createTile } from "../dom.js";
 import { createDriftPlot } from "../drift-plot.js";
-import { formatDuration, formatLabel, UNKNOWN } from "../format.js";
+import { formatDuration, formatLabel, formatTimeError, UNKNOWN } from "../format.js";
 import { patchChildren } from "../patch.js";
 import { createRegister } from "../register.js";
 import { createSensorRuleList } from "../rule-list.js";
@@ -23,7 +23,11 @@ function createTiles(sensor) {
   const { latest, position } = sensor;
   const coordinates = position?.map((coordinate) => coordinate.toFixed(1)).join(", ");
   return [
-    createTile("Newest value", renderValue(sensor), `sampled ${formatTime(latest.timestamp)}`),
+    createTile(
+      "Newest value",
+      renderValue(sensor),
+      `sampled ${formatTime(latest.timestamp)}${formatTimeError(latest)}`,
+    ),
     createTile(
       "Age",
       formatDuration(latest.age),
