@@ -18,7 +18,6 @@ Numba's `jitclass` cannot be cached on disk, and Python reads a field of a `stru
 kernel call. Here it reads a `ctypes` field.
 """
 
-import copy
 import ctypes
 import functools
 import inspect
@@ -59,7 +58,11 @@ def compiled_struct(cls: _Class) -> _Class:
     """
     namespace = {name: each for name, each in vars(cls).items() if name != "__weakref__"}
     namespace.pop("__dict__", None)
-    namespace |= {"__new__": _create_struct, "__deepcopy__": _copy_struct}
+    namespace |= {
+        "__new__": _create_struct,
+        "__reduce__": _reduce_struct,
+        "__setstate__": _restore_struct,
+    }
     namespace |= {"__hash__": object.__hash__, "_fields_": [("python object", ctypes.c_void_p)]}
     fields = {}
     for name, annotation in inspect.get_annotations(cls).items():
@@ -145,13 +148,16 @@ def _create_struct(cls: Any, *_arguments: object, **_keywords: object) -> object
     return instance
 
 
-def _copy_struct(original: Any, memo: dict[int, object]) -> object:
-    duplicate = memo[id(original)] = type(original).from_buffer_copy(original)
-    setattr(duplicate, "python object", id(duplicate))
-    for name, value in vars(original).items():
-        if name.isidentifier():
-            setattr(duplicate, name, copy.deepcopy(value, memo))
-    return duplicate
+def _reduce_struct(instance: Any) -> tuple[object, ...]:
+    """Return what `copy` and `pickle` need. Its addresses are not part of a struct's state."""
+    names = (*(name for name, _ in instance._fields_), *vars(instance))
+    state = {name: getattr(instance, name) for name in names if name.isidentifier()}
+    return _create_struct, (type(instance),), state
+
+
+def _restore_struct(instance: Any, state: dict[str, object]) -> None:
+    for name, value in state.items():
+        setattr(instance, name, value)
 
 
 class _Reference:
