@@ -18,6 +18,7 @@ import numpy as np
 import pyarrow.parquet as pq
 
 from rokstad.arrays import FloatArray, IntArray
+from rokstad.codec.distribution import get_tables
 from rokstad.codec.quantizer import quantize_values
 from rokstad.codec.self_contained import encode_block
 from rokstad.prediction.neighbourhood import Neighbourhood
@@ -72,7 +73,9 @@ def measure_code_length(sensors: list[SensorInfo], symbols: IntArray) -> Measure
             limit = 8 * len(encode_block(block))
             self_contained_bits += limit
             bits[address, start:end] = (limit if cost is None else min(cost, limit)) / len(block)
-    return Measurement(bits, self_contained_bits, cpu_seconds, len(pickle.dumps(neighbourhood)))
+    # All models share the tables.
+    model_bytes = len(pickle.dumps(neighbourhood)) - get_tables().nbytes
+    return Measurement(bits, self_contained_bits, cpu_seconds, model_bytes)
 
 
 def format_row(directory: Path) -> str:

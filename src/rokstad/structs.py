@@ -29,6 +29,7 @@ from typing import Annotated, Any, TypeVar, cast
 import numpy as np
 from numba import extending, from_dtype
 from numba.core import types
+from numba.np.numpy_support import as_dtype
 
 from rokstad.arrays import INLINE_OPTIONS
 from rokstad.struct_types import StructType, register_python_call
@@ -167,21 +168,22 @@ class _Reference:
     """
 
     def __init__(self, name: str, field_type: types.Type) -> None:
-        self._name, self._type = name, field_type
+        self._name, self._c_name, self._type = name, f"{name} words", field_type
+        item_type = getattr(field_type, "dtype", None)
+        is_array = item_type and not isinstance(item_type, StructType)
+        self._layout = (as_dtype(item_type), field_type.ndim, True) if is_array else None
 
     def __set__(self, instance: Any, value: Any) -> None:
-        words: tuple[int, ...]
-        if isinstance(self._type, StructType):
-            words = (self._get_address(self._type, value),)
-        elif isinstance(item_type := self._type.dtype, StructType):
-            addresses = np.array([self._get_address(item_type, each) for each in value], np.intp)
-            vars(instance)[f"{self._name} addresses"], words = addresses, _list_words(addresses)
-        else:
-            actual = from_dtype(value.dtype), value.ndim, value.flags.c_contiguous
-            if actual != (item_type, self._type.ndim, True):
+        if self._layout:
+            if (actual := (value.dtype, value.ndim, value.flags.c_contiguous)) != self._layout:
                 raise TypeError(f"{self._name} must be an {self._type}, got {actual}")
             words = _list_words(value)
-        setattr(instance, f"{self._name} words", words)
+        elif isinstance(self._type, StructType):
+            words = (self._get_address(self._type, value),)
+        else:
+            addresses = np.array([self._get_address(self._type.dtype, each) for each in value], int)
+            vars(instance)[f"{self._name} addresses"], words = addresses, _list_words(addresses)
+        setattr(instance, self._c_name, words)
         vars(instance)[self._name] = value
 
     def _get_address(self, struct_type: StructType, value: Any) -> int:

@@ -52,6 +52,8 @@ class Group:
     _regression_rows: int
     _regression_share: float
     _review_second: int
+    # Whether a converged factor model has suited most sensors, and no change has lasted since.
+    _expects_factors: bool
     # [TRACE_ROWS, second] of the block that is being learned.
     _trace: FloatMatrix
 
@@ -195,6 +197,8 @@ class Group:
             for index in () if self._is_unstable else evaluations.restore_factors():
                 self._regressions.remove_sensor(index)
         is_stationary = self._factors.row_count >= CONVERGED_ROWS and history.is_steady
+        self._expects_factors |= is_stationary
+        self._expects_factors &= is_needed and not self._is_unstable
         self._review_second = history.head + _REVIEW_SECONDS[is_stationary]
         if not history.is_rising and history.head >= (self._disturbance_end or history.head):
             evaluations.save_choices()
@@ -285,6 +289,10 @@ class Group:
         # A regression that is discarded during a change would be fitted again to the old regime.
         if evaluations.uses_regression[index] and self._history.is_rising:
             return False
+        # A new one would be fitted to the disturbance, and discarded when the factors return.
+        is_disturbed = self._expects_factors and self._adaptive.is_preferred
+        if is_disturbed and not evaluations.uses_regression[index]:
+            return evaluations.is_running(index)
         return evaluations.is_running(index) or evaluations.claim_evaluation(index, cost, length)
 
     @interpreted_method

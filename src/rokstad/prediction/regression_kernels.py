@@ -15,7 +15,7 @@ from rokstad.codec.distribution import INVERSE_DEVIATION, OUTLIER_DISTANCE, SCAL
 from rokstad.codec.regression_path import COEFFICIENTS, LAG_COUNT, LAGS, TERM_COUNT, TERM_WEIGHTS
 from rokstad.prediction import gaps, sensor_model
 from rokstad.prediction.evidence import CLEANED, COST
-from rokstad.vectors import LANE_COUNT, add_multiple, load_prefix, store_prefix
+from rokstad.vectors import LANE_COUNT, add_multiple, load_prefix, store_prefix, sum_lanes
 
 # The sensor's own lags, and the target.
 OWN_COUNT = LAG_COUNT + 1
@@ -45,6 +45,20 @@ def find_known_ends(values: Float32Array, rows: IntArray, limit: int, ends: IntA
         ends[index] = end
 
 
+@inline_kernel
+def _hold_readings(
+    series: Float32Array, first: int, center: float, target: FloatArray, start: int
+) -> None:
+    """Replace each NaN in the vector of `target` at `start` by the last known value, or zero."""
+    held = target[start - 1] if start else 0.0
+    for column in range(-1 if start else min(first, series.size - 1), -1, -1):
+        if not np.isnan(series[column]):
+            held = series[column] - center
+            break
+    for time in range(start, min(start + LANE_COUNT, target.size)):
+        held = target[time] = held if np.isnan(target[time]) else target[time]
+
+
 @allocation_free_kernel
 def gather_features(
     values: Float32Array,
@@ -58,21 +72,15 @@ def gather_features(
     count = features.shape[1]
     for index in range(rows.size):
         series, target, center = values[rows[index]], features[index], centers[index]
-        first, total = start - lags[index], np.nan
-        if first >= 0 and first + count <= series.size:
-            source, total = series[first:], 0.0
-            for time in range(count):
-                target[time] = source[time] - center
-                total += target[time]
-        if np.isnan(total):
-            column = min(first, series.size - 1)
-            while column > 0 and np.isnan(series[column]):
-                column -= 1
-            held = 0.0
-            for time in range(column - first, count):
-                if 0 <= first + time < series.size and not np.isnan(series[first + time]):
-                    held = series[first + time] - center
-                target[max(time, 0)] = held
+        first = start - lags[index]
+        low, high = min(max(-first, 0), count), max(min(count, series.size - first), 0)
+        source, known = series[first + low :], target[low:high]
+        for time in range(known.size):
+            known[time] = source[time] - center
+        target[:low], target[max(high, low) :] = 0.0, np.nan
+        for time in range(0, count, LANE_COUNT):
+            if np.isnan(sum_lanes(load_prefix(target, time, count - time))):
+                _hold_readings(series, first, center, target, time)
 
 
 @allocation_free_kernel

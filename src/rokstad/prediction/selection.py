@@ -11,8 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
+from scipy.linalg.blas import dsyrk
 
-from rokstad.arrays import Float32Array, FloatArray, IntArray, allocation_free_kernel
+from rokstad.arrays import Float32Array, FloatArray, IntArray, allocation_free_kernel, inline_kernel
 from rokstad.codec.regression_path import LAG_COUNT
 from rokstad.prediction.features import Features, compute_row_weights
 from rokstad.prediction.readings import Readings
@@ -72,33 +73,62 @@ class Sample(NamedTuple):
             yield part, values if is_complete else values.take(self.offsets[part] - first, axis=1)
 
 
+class _Candidates(NamedTuple):
+    """Variables, one of which is to be predicted from the others.
+
+    They are given by their `gram` matrix, or else by `series` [variable, second] that are delayed
+    by `delays`. Only the rows of the selected ones are then computed. A variable is known for its
+    entry in `shares` of the block.
+    """
+
+    variances: FloatArray
+    shares: FloatArray
+    gram: FloatArray = np.empty((0, 0))
+    series: Float32Array = np.empty((0, 0), np.float32)
+    delays: IntArray = np.empty(0, np.int64)
+
+
+@inline_kernel
+def _add_gram_row(candidates: _Candidates, index: int, factor: float, target: FloatArray) -> None:
+    """Add `factor` times the Gram matrix's row `index` to `target`."""
+    if len(candidates.gram):
+        add_multiple(target, factor, candidates.gram[index])
+        return
+    series, delays = candidates.series, candidates.delays
+    length = series.shape[1] - 2 * _MAX_DELAY
+    left = series[index, _MAX_DELAY - delays[index] :]
+    for other in range(len(series)):
+        right, total = series[other, _MAX_DELAY - delays[other] :], np.float32(0.0)
+        for time in range(length):
+            total += left[time] * right[time]
+        target[other] += factor * (candidates.variances[index] if other == index else total)
+
+
 @allocation_free_kernel
 def _select_forward(
-    gram: FloatArray,
-    shares: FloatArray,
-    forced_count: int,
-    min_gain: float,
-    roots: FloatArray,
-    variances: FloatArray,
-    covariances: FloatArray,
+    candidates: _Candidates, target: int, forced_count: int, min_gain: float, rows: FloatArray,
     selected: IntArray,
-) -> int:
-    target, count = len(gram) - 1, 0
+) -> int:  # fmt: skip
+    """Fill the start of `selected`, and return its length. `rows` is a zero workspace."""
+    shares, variances, covariances, roots, count = candidates.shares, rows[0], rows[1], rows[2:], 0
+    add_multiple(variances, 1.0, candidates.variances)
+    _add_gram_row(candidates, target, 1.0, covariances)
     for min_share, quota in _STAGES:
         while count < forced_count + math.ceil(quota * (selected.size - forced_count)):
             best, best_gain = count if count < forced_count else -1, min_gain * variances[target]
-            for index in range(target if best < 0 else 0):
+            for index in range(len(shares) if best < 0 else 0):
                 is_eligible = shares[index] >= min_share and variances[index] > 0
+                is_eligible &= index != target
                 if is_eligible and covariances[index] ** 2 > best_gain * variances[index]:
                     best, best_gain = index, covariances[index] ** 2 / variances[index]
             if best < 0:
                 break
             root, scale = roots[count], 1 / math.sqrt(variances[best])
-            add_multiple(root, scale, gram[best])
+            _add_gram_row(candidates, best, scale, root)
             for earlier in range(count):
                 add_multiple(root, -scale * roots[earlier, best], roots[earlier])
             add_multiple(covariances, -root[target], root)
-            for index in range(target + 1):
+            for index in range(len(shares)):
                 variances[index] -= root[index] ** 2
             variances[best], selected[count] = 0.0, best
             count += 1
@@ -106,37 +136,50 @@ def _select_forward(
 
 
 def _select_variables(
-    gram: FloatArray, shares: FloatArray, forced_count: int, max_count: int, row_count: float
+    candidates: _Candidates, target: int, forced_count: int, max_count: int, row_count: float
 ) -> IntArray:
-    """Return the first `forced_count` variables, and up to `max_count` that predict the last."""
+    """Return the first `forced_count` variables, and up to `max_count` that predict `target`."""
     selected = np.empty(forced_count + min(max_count, int(row_count / 3)), np.int64)
-    count = _select_forward(
-        gram, shares, forced_count, -math.expm1(-_MIN_SIGNIFICANCE / row_count),
-        np.zeros((len(selected), len(gram))), gram.diagonal().copy(), gram[-1].copy(), selected,
-    )  # fmt: skip
-    return selected[:count]
+    min_gain = -math.expm1(-_MIN_SIGNIFICANCE / row_count)
+    rows = np.zeros((2 + len(selected), len(candidates.shares)))
+    return selected[: _select_forward(candidates, target, forced_count, min_gain, rows, selected)]
 
 
-def _regularize_gram(gram: FloatArray, row_count: float) -> FloatArray:
-    ridges = RIDGE * gram[0, 0] / row_count + RELATIVE_RIDGE * gram.diagonal()
-    return np.asarray(gram + np.diag(ridges))
+@inline_kernel
+def _pass_high(series: Float32Array, first: int, changes: Float32Array) -> None:
+    """Set `changes` to the high-passed `series` from column `first` on.
+
+    A reading holds until the next one, and the first one also stands for the seconds before it.
+    """
+    column = min(first, series.size - 1)
+    while column > 0 and np.isnan(series[column]):
+        column -= 1
+    held, value = series[column] if column >= 0 else np.float32(np.nan), np.float32(0.0)
+    changes[:] = 0.0
+    skipped = max(-first, 0)
+    source, target = series[first + skipped : first + changes.size], changes[skipped:]
+    for time in range(source.size):
+        change = source[time] - held
+        held = held if np.isnan(source[time]) else source[time]
+        value = np.float32(1 - _LEVEL_GAIN) * value + (
+            np.float32(0.0) if np.isnan(change) else change
+        )
+        target[time] = value
 
 
 @allocation_free_kernel
 def _filter_series(
-    values: FloatArray, taps: FloatArray, scales: FloatArray, filtered: Float32Array
-) -> None:
-    """High-pass each row of `values` in place, and store its scaled correlation with `taps`."""
-    for row in range(len(values)):
-        series, target = values[row], filtered[row, _MAX_DELAY:]
-        level = series[0]
-        for time in range(series.size):
-            value = series[time]
-            series[time], level = value - level, (1 - _LEVEL_GAIN) * level + _LEVEL_GAIN * value
+    readings: Float32Array, first: int, taps: Float32Array, scales: Float32Array,
+    changes: Float32Array, filtered: Float32Array,
+) -> None:  # fmt: skip
+    """Store each row's scaled correlation with `taps`, after a high-pass from column `first` on."""
+    for row in range(len(readings)):
+        _pass_high(readings[row], first, changes)
+        target = filtered[row, _MAX_DELAY:]
         for time in range(scales.size):
-            total = 0.0
+            total = np.float32(0.0)
             for tap in range(OWN_COUNT):
-                total += taps[tap] * series[time + tap]
+                total += taps[tap] * changes[time + tap]
             target[time] = total * scales[time]
 
 
@@ -155,13 +198,13 @@ def _whiten_readings(
     gram = lagged.T * weights @ lagged
     gram += np.diag(RIDGE * weights.mean() + RELATIVE_RIDGE * gram.diagonal())
     taps = np.append(-np.linalg.solve(gram[:-1, :-1], gram[-1, :-1]), 1.0)
-    residuals, scales = lagged @ taps, np.zeros(sample.end - sample.start)
+    residuals, scales = lagged @ taps, np.zeros(sample.end - sample.start, np.float32)
     scales[sample.offsets] = np.sqrt(compute_row_weights(residuals) * sample.decays)
     whitened = np.zeros((len(sensors.rows), len(scales) + 2 * _MAX_DELAY), np.float32)
-    step = _CHUNK_VALUES // len(series)
-    for part in (slice(index, index + step) for index in range(0, len(whitened), step)):
-        values = sensors.select(part).gather_values(readings, first, end)
-        _filter_series(values, taps, scales, whitened[part])
+    window, changes = readings.window, np.empty(len(series), np.float32)
+    _filter_series(
+        window.values, first - window.origin, taps.astype(np.float32), scales, changes, whitened
+    )
     return whitened, residuals
 
 
@@ -173,13 +216,20 @@ def _select_neighbours(
     norms = np.sqrt(np.einsum("ij,ij->i", whitened, whitened)) + 1e-3
     scores = (shifted[:, _MAX_DELAY] @ shifted[row].T.copy() / norms[:, None] / norms[row]) ** 2
     scores[:, _MAX_DELAY] = 1.3 * scores[:, _MAX_DELAY] + _MIN_SIGNIFICANCE / row_count
-    rows = np.append(np.delete(np.arange(len(whitened)), row), row)
-    delays = scores.argmax(axis=1)[rows] - _MAX_DELAY
-    aligned = shifted[rows, _MAX_DELAY - delays]
-    gram = (aligned @ aligned.T).astype(np.float64) + np.diag(_FLOAT32_RIDGE * norms[rows] ** 2)
-    shares = (known_counts[rows] + delays) / block_length
-    selected = _select_variables(gram, shares, 0, _MAX_NEIGHBOURS, row_count)
-    return rows[selected], delays[selected]
+    delays = scores.argmax(axis=1) - _MAX_DELAY
+    delays[row] = 0
+    variances = (1 + _FLOAT32_RIDGE) * norms.astype(np.float64) ** 2
+    shares = (known_counts + delays) / block_length
+    candidates = _Candidates(variances, shares, series=whitened, delays=delays)
+    selected = _select_variables(candidates, row, 0, _MAX_NEIGHBOURS, row_count)
+    return selected, delays[selected]
+
+
+@allocation_free_kernel
+def _mirror_triangle(matrix: FloatArray) -> None:
+    for row in range(len(matrix)):
+        for column in range(row):
+            matrix[column, row] = matrix[row, column]
 
 
 def select_features(
@@ -213,13 +263,18 @@ def select_features(
     # The constant and the own lags come first here, since they are always selected.
     own_pairs = [(row, lag) for lag in range(OWN_COUNT)]
     rows, lags = np.array([*own_pairs, *sorted(pairs), (row, 0)]).T.copy()
-    candidates, gram = Features(rows, lags, centers[rows]), np.zeros((len(rows), len(rows)))
+    candidates = Features(rows, lags, centers[rows])
     scales = np.sqrt(compute_row_weights(residuals) * sample.decays)
+    gram = np.zeros((len(rows), len(rows)), order="F")
     for part, design in sample.iterate_designs(readings, candidates):
         design *= scales[part]
-        gram += design @ design.T
+        dsyrk(1.0, design.T, 1.0, gram, trans=True, overwrite_c=True)
+    _mirror_triangle(gram := gram.T)
     shares = (known_counts[rows] + lags) / length
-    regularized = _regularize_gram(gram, sample.decays.sum())
-    selected = _select_variables(regularized, shares, OWN_COUNT, _MAX_FEATURES, row_count)
+    diagonal, squares = np.einsum("ii->i", gram), gram.diagonal().copy()
+    diagonal += RIDGE * gram[0, 0] / sample.decays.sum() + RELATIVE_RIDGE * squares
+    variables = _Candidates(diagonal.copy(), shares, gram)
+    selected = _select_variables(variables, len(rows) - 1, OWN_COUNT, _MAX_FEATURES, row_count)
+    diagonal[:] = squares
     order = np.concatenate([[0], selected[OWN_COUNT:], range(1, OWN_COUNT), [len(rows) - 1]])
     return candidates.select(order), gram[np.ix_(order, order)]
