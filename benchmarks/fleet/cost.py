@@ -39,7 +39,11 @@ def measure_cost(
     warm_up_count = warm_up * len(workload.sensor_ids)
     consumer = partial(follow_stream, completion_timeout_seconds=np.inf)
     with start_consumers(deployment, [[consumer]]) as pending:
-        field = deployment.start_field("--speed=1000000", f"--workers={worker_count}")
+        field = deployment.start_field(
+            "--speed=1000000",
+            f"--workers={worker_count}",
+            module="benchmarks.fleet.saturating_field",
+        )
         processes = ProcessMonitor(deployment, field.pid)
         with run_periodically(processes.sample_processes, 0.5):
             if profile_directory:
@@ -73,6 +77,9 @@ def measure_cost(
         )
     if count_violations(result.counts) or not is_acknowledged:
         sys.exit("the stream has violations, or readings were not acknowledged")
+    node_cores = usage["collector_cores"] - usage["worker_cores"] - usage["etcd_cores"]
+    cores = {"nodes": node_cores, "workers": usage["worker_cores"], "etcd": usage["etcd_cores"]}
+    print_figures("us per reading", {name: 1e6 * each / rate for name, each in cores.items()})
     print(f"{rate / usage['collector_cores']:.0f} readings/s per core")
 
 

@@ -36,10 +36,11 @@ class Deployment:
         """Start `rokstad NAME ...`, which logs to NAME.log."""
         return self._start_process(name, *ROKSTAD, name, *arguments)
 
-    def start_field(self, *options: str) -> subprocess.Popen[bytes]:
+    def start_field(self, *options: str, module: str = "rokstad") -> subprocess.Popen[bytes]:
         paths = f"--cluster={self.cluster.directory}", f"--output={self.directory / 'field'}"
         scenario_path = self.workload.directory / "scenario.toml"
-        return self.start_command("field", scenario_path, *paths, *options)
+        command = sys.executable, "-m", module, "field", scenario_path, *paths, *options
+        return self._start_process("field", *command)
 
     def start_real_time_field(self) -> subprocess.Popen[bytes]:
         if self.workload.changes is None:
