@@ -7,8 +7,13 @@ import pytest
 from rokstad.configuration.register import Author
 from rokstad.configuration.sensor_changes import abandon_backlogs, retire_sensors
 from rokstad.configuration.sensor_commands import EndInstallations
+from rokstad.delivery.cursor import Cursor
+from rokstad.delivery.reader import read_blocks
+from rokstad.delivery.selection import Catalog, Selection
+from rokstad.delivery.stream import OrderedStream
 from rokstad.protocol.ranges import find_gaps
 from rokstad.series.register import needs_seal
+from tests.support.delivery import list_rows
 from tests.support.simulated_cluster.cluster import LINK, ClusterOptions, SimulatedCluster
 from tests.support.simulated_cluster.register_run import seal_installations
 
@@ -89,6 +94,24 @@ def test_backlog_that_a_rollback_hides_the_abandonment_of_is_not_collected(clust
         restart_gateway(cluster)
         cluster.start_nodes("BC")
         cluster.run_for(60)
+
+
+def test_hidden_seal_stops_only_the_rows_past_it(cluster):
+    sealed = hide_abandonment(cluster, has_gateway_restarted=False)
+    source, configuration = get_source(cluster)
+    lost_start, now = sealed.sealed_gaps.ranges[-1][0], cluster.site.fields[LINK].second
+    stream = OrderedStream(Cursor(Selection()), Catalog(configuration.links, 1))
+    store, ends = cluster.nodes[cluster.coordinator.owners[LINK]].store, {}
+    for _ in range(3):
+        poll = stream.build_poll(LINK)
+        assert source.accepts_poll(poll, configuration)
+        delta, plans, _ = source.plan_poll(poll, 10**6, has_read_quorum=False)
+        delta.blocks += read_blocks(store, LINK, plans)
+        ends |= {row[0]: row[1] + 1 for row in list_rows([stream.apply_deltas({LINK: delta})])}
+    assert ends.pop(f"{LINK}/0") == lost_start
+    assert len(ends) == 5 and min(ends.values()) > now - 30
+    assert source.get_series(0).is_sealed(lost_start - 10, lost_start)
+    assert not source.get_series(0).is_sealed(lost_start - 10, lost_start + 1)
 
 
 def test_gateway_shows_a_rollback_past_the_advance_of_a_scheduled_end(cluster):

@@ -19,10 +19,18 @@ from rokstad.ownership.edge_uploads import (
 from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, compute_identity, merge_chunks
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Block, Envelope, LinkSummary, NewestReading, SeriesStart
+from rokstad.protocol.records import (
+    Block,
+    Envelope,
+    LinkSummary,
+    NewestReading,
+    SeriesStart,
+    TimeErrorRange,
+)
 from rokstad.series.branches import BranchRecorder
 from rokstad.series.view import SeriesView
 from rokstad.storage.summary import merge_records
+from tests.support.streams import create_stream
 
 SENSOR = SensorInfo("s", "dam", "link", "strain", address=0)
 SERIES_ID = 7
@@ -135,3 +143,16 @@ def test_merged_chunk_has_the_runs_of_each_device():
     assert actual == [(7, [(100, 120), (130, 140)]), (8, [(120, 130)])]
     assert unpack_symbols([merged.list_blocks()[0].payload]).tolist() == list(range(100, 120))
     assert merged.risk_balance == -1.0
+
+
+def test_upload_follows_an_installation_to_its_address_after_a_restore():
+    sensor, stream = replace(SENSOR, installation_id=5), create_stream(None, 100, time_error=2)
+    device = DeviceRecords(0, compute_identity(sensor), 0, [create_block(100, 110)], (stream,))
+    sensors = [replace(sensor, sensor_id="other"), replace(sensor, address=1)]
+    view = SeriesView(sensors, LinkSummary())
+    first = plan_upload(Chunk([device]), sensors, view, BranchRecorder(view))
+    assert ([each.stream_id for each in first.branches], first.records) == ([1], [])
+    merge_records(view.stored, first.branches)
+    second = plan_upload(Chunk([device]), sensors, view, BranchRecorder(view))
+    expected = [TimeErrorRange(1, 100, 110, 2), replace(create_block(100, 110), stream_id=1)]
+    assert second[:3] == ([], expected, [])

@@ -188,7 +188,6 @@ def test_backup_of_a_trial_restore_does_not_take_over_a_running_cluster(scenario
         assert {cluster.read_configuration(name).incarnation for name in NODES} == {Incarnation()}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an incarnation tells consumers")
 def test_restore_of_all_replicas_of_a_link_begins_a_revision(scenario, tmp_path):
     def read_revision():
         with cluster.create_client() as client:

@@ -19,6 +19,7 @@ from rokstad.errors import RokstadError
 from rokstad.protocol.records import StateRecord
 from rokstad.storage.backup import merge_store
 from rokstad.storage.errors import DiskFullError
+from rokstad.storage.identities import Identity
 from rokstad.storage.readdressing import readdress_link
 from rokstad.storage.store import Store
 from tests.cluster.test_alarm_log import create_chunk
@@ -61,6 +62,22 @@ def test_restore_does_not_reinterpret_readings_under_another_error_bound(node, t
     sensor = replace(create_sensor("weir"), error_bound=1.0)
     node.edit_configuration(lambda base: add_sensors(base, [sensor]))
     assert "error_bound=0.05" in node.restore_backup(tmp_path / "backup")[0]
+    assert node.count_readings() == {"base": 100, "weir": 0}
+
+
+def test_restore_keeps_the_readings_of_another_installation_id_apart(node, tmp_path):
+    def add_weir(installation_id):
+        sensors = [create_sensor("weir")]
+        node.edit_configuration(
+            lambda base: add_sensors(base, sensors, installation_id=installation_id)
+        )
+
+    add_weir(0xA1)
+    node.collect_readings(0, 100)
+    node.create_backup(tmp_path / "backup")
+    node.erase_disk()
+    add_weir(0xB2)
+    assert "--installation-id 00000000000000a1" in node.restore_backup(tmp_path / "backup")[0]
     assert node.count_readings() == {"base": 100, "weir": 0}
 
 
@@ -206,7 +223,10 @@ def test_diverged_disk_waits_until_it_rejoins_and_is_then_readdressed(tmp_path):
 
 
 def test_interrupted_readdressing_can_be_repeated(tmp_path, monkeypatch):
-    old, new = (("base", 0.05), ("weir", 0.05)), (("base", 0.05), ("gauge", 0.05), ("weir", 0.05))
+    old, new = (
+        (Identity("base", 0.05), Identity("weir", 0.05)),
+        (Identity("base", 0.05), Identity("gauge", 0.05), Identity("weir", 0.05)),
+    )
     symbols, real_fsync = generate_symbols(2, 4000), os.fsync
     chunks = [create_chunk(str(address), 1) for address in range(2)]
     with closing(Store(tmp_path / "original/store")) as store:
@@ -256,7 +276,7 @@ def test_interrupted_readdressing_can_be_repeated(tmp_path, monkeypatch):
 
 
 def test_backup_that_filled_its_disk_while_readdressing_can_be_repeated(tmp_path, monkeypatch):
-    identities, real_open = (("weir", 0.05), ("gauge", 0.05)), Path.open
+    identities, real_open = (Identity("weir", 0.05), Identity("gauge", 0.05)), Path.open
     symbols, real_fsync = generate_symbols(2, 100), os.fsync
     with closing(Store(tmp_path / "original/store")) as store:
         store.identities.extend_link(LINK, identities)
@@ -303,7 +323,7 @@ def test_backup_has_the_readings_of_an_interrupted_readdressing(
     node.collect_readings(0, 100)
     shutil.rmtree(node.data_directory / "configuration")
     node.add_sensors("gauge", "weir")
-    identities = (("base", 0.05), ("gauge", 0.05), ("weir", 0.05))
+    identities = (Identity("base", 0.05), Identity("gauge", 0.05), Identity("weir", 0.05))
     with node.open_store() as store, monkeypatch.context() as patch:
         patch.setattr(f"rokstad.storage.{function_name}", raise_interrupt)
         with pytest.raises(KeyboardInterrupt):

@@ -18,6 +18,7 @@ from rokstad.context.settings import load_settings
 from rokstad.node.control.configuration_store import NodeConfigurationStore
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import SeriesStart
+from rokstad.storage.identities import list_identities
 from rokstad.storage.store import Store
 from tests.support.storage import LINK, START, create_block, generate_symbols, run_maintenance
 
@@ -68,8 +69,7 @@ class StoppedNode:
     def write_readings(self, store, start, end):
         sensors = self.list_sensors()
         if self.has_identities:
-            identities = tuple((sensor.sensor_id, sensor.error_bound) for sensor in sensors)
-            store.identities.extend_link(LINK, identities)
+            store.identities.extend_link(LINK, list_identities(sensors))
         for sensor in sensors:
             symbols = generate_series(sensor.sensor_id)[start:end]
             block = create_block(sensor.address, START + start, symbols)

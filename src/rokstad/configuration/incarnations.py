@@ -75,7 +75,13 @@ def attach_copy(copy: ConfigurationCopy) -> Operation[bool]:
         if status.disk_state is DiskState.MEMBER and copy.shares_history(status)
     }
     if not base.is_majority(base.voters - members) or copy.disk_state is DiskState.REJOINING:
+        is_restored = copy.disk_state is DiskState.RESTORED
         if source and (yield from fetch_copy(copy, source)):
+            intact = {name for name in members if not statuses[name].is_pristine}
+            copy.is_revision_due = is_restored and any(
+                copy.name in each.nodes and each.is_quorum(set(each.nodes) - intact)
+                for each in copy.configuration.placements.values()
+            )
             copy.disk_state = DiskState.MEMBER
         return False
     restored = [name for name, each in disks.items() if each.disk_state is DiskState.RESTORED]
@@ -85,6 +91,11 @@ def attach_copy(copy: ConfigurationCopy) -> Operation[bool]:
         and copy.name == min(restored, default=None)
         and copy.configuration is base
     )
+
+
+def begin_restore_revision(configuration: Configuration) -> Configuration:
+    """Return `configuration` with a revision in which any row may have changed."""
+    return replace(configuration, restore_revision=configuration.register_revision + 1)
 
 
 def begin_incarnation(

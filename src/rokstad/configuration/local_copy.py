@@ -105,6 +105,8 @@ class ConfigurationCopy:
     invitation: int | None = None
     # The nodes that a restored copy needs, and that did not answer its last query.
     awaited_nodes: frozenset[str] = frozenset()
+    # Whether a restored disk has joined, and no intact replica may have some delivered readings.
+    is_revision_due: bool = False
     _diverged_hashes: dict[str, bytes] = field(default_factory=dict)
 
     @property

@@ -187,6 +187,8 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     inventory_digest: str = ""
     # The revision of the newest `Correction` in `links`, or 0.
     correction_revision: int = 0
+    # The revision that a restore of a link's replicas has begun within this incarnation, or 0.
+    restore_revision: int = 0
     placements: dict[str, ReplicaSet] = {}
     # The replicas that a link is moving toward, one change at a time, and the nodes over which
     # the links were last distributed.
@@ -220,7 +222,7 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def register_revision(self) -> int:
         """Increases with each correction or restore, which alone can change a delivered row."""
-        return max(self.correction_revision, self.incarnation.number)
+        return max(self.correction_revision, self.restore_revision, self.incarnation.number)
 
     @property
     def version(self) -> ConfigurationVersion:

@@ -36,6 +36,7 @@ from rokstad.series.register import (
     has_unsealed_gaps,
     needs_seal,
 )
+from rokstad.series.seal_log import find_hidden_seconds
 from rokstad.series.stored import SpanPlan, StoredSeries
 from rokstad.series.view import SeriesView
 from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon, get_sealed_generation
@@ -64,6 +65,8 @@ class LinkSource:
         self.revision = get_revision(sensors)
         # The newest generation of the configuration that is known to have `sensors`.
         self._generation = 0
+        # By address: the first second that depends on a seal which `sensors` lacks.
+        self._hidden_seconds: dict[int, int] = {}
         self._summary = summary
         self._recent_blocks: dict[int, list[Block]] = defaultdict(list)
         self._installation_ends = {
@@ -136,12 +139,14 @@ class LinkSource:
         if branch_id is not None:
             view = view.isolate_branch(sensor, branch_id)
             summary = view.select_summary(view.stored)
-        return StoredSeries(sensor, summary, view, is_device_query=is_device_query)
+        series = StoredSeries(sensor, summary, view, is_device_query=is_device_query)
+        series.hidden_second = self._hidden_seconds.get(address, MAX_SECOND)
+        return series
 
     def has_all_seals(self, configuration: Configuration) -> bool:
         """Return whether `sensors` has every boundary that an owner of the link has sealed.
 
-        `configuration` is this node's. A node that lags, or whose disk is old, must serve no row.
+        `configuration` is this node's. A node that lags, or whose disk is old, can lack some.
         """
         generation = get_sealed_generation(self._summary)
         if self._generation < generation and self.sensors == configuration.links.get(
@@ -149,6 +154,13 @@ class LinkSource:
         ):
             self._generation = configuration.generation
         return generation <= self._generation
+
+    def may_serve_rows(self, configuration: Configuration) -> bool:
+        """Return whether the rows that depend on a missing seal are known, and withhold those."""
+        is_current = self.has_all_seals(configuration)
+        seconds = {} if is_current else find_hidden_seconds(self._summary, self._generation)
+        self._hidden_seconds = seconds or {}
+        return seconds is not None
 
     def check_next_address(self) -> list[Recovery]:
         """Return the recovery of one of `unchecked_addresses`, if it has any."""
@@ -225,7 +237,7 @@ class LinkSource:
 
     def accepts_poll(self, poll: LinkPoll, configuration: Configuration) -> bool:
         """Return whether this owner has the rows of the revision that `poll` names."""
-        return poll.revision == self.revision and self.has_all_seals(configuration)
+        return poll.revision == self.revision and self.may_serve_rows(configuration)
 
     def plan_poll(
         self, poll: LinkPoll, max_rows: int, *, has_read_quorum: bool = True
@@ -251,8 +263,19 @@ class LinkSource:
                 stored_end = self.get_series(address).get_stored_end()
                 ends[address] = LATEST if stored_end == MIN_SECOND else stored_end
             is_sealed = not (sensor.is_end_unsealed or sensor.is_start_unsealed)
+            is_sealed &= address not in self._hidden_seconds
             if is_superseded and is_sealed and position >= end:
                 delta.completed.append(address)
+        for address, second in self._hidden_seconds.items():
+            if address < positions.size and ends[address] > second:
+                # An empty block resolves LATEST without a row.
+                if positions[address] == LATEST:
+                    positions[address] = start = int(ends[address]) - 1
+                    delta.blocks.append(Block(address, start, start, b""))
+                ends[address] = second
+                if second <= positions[address] < MAX_SECOND:
+                    position = int(positions[address])
+                    delta.waiting[address] = None if position == MIN_SECOND else position
         addresses = (positions < ends).nonzero()[0]
         undecoded_seconds, pending = self._undecoded_seconds.data, []
         for position, address in zip(

@@ -72,5 +72,5 @@ class Collection:
         """Keep what the gateway knows of the cluster's rates and register."""
         grants = replace(self.collector.get_open_grants(), rate_revision=self._rate_revision)
         if inherited := self._inherited:
-            return replace(grants, sealed_generation=inherited.sealed_generation)
+            return replace(grants, seal_log=inherited.seal_log)
         return grants

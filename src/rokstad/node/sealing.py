@@ -12,8 +12,9 @@ from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.owned import ServedLink, ServedLinks
 from rokstad.errors import RokstadError, UnavailableError
 from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.series.seal_log import extend_seal_log
 from rokstad.series.seals import compute_seals
-from rokstad.storage.summary import SEALED_GENERATION_KEY, encode_generation
+from rokstad.storage.summary import SEALED_GENERATION_KEY
 
 _CHECK_INTERVAL_SECONDS = 0.2
 _RETRY_DELAY_SECONDS = 2.0
@@ -69,7 +70,9 @@ class SealService:
             return []
         if served.source.sensors != context.configuration.links.get(link):
             return []  # The next epoch has the newer register.
-        value = encode_generation(context.configuration.generation)
+        value = extend_seal_log(
+            served.owned.summary, context.configuration.generation, self._compute_seals(served)
+        )
         try:
             await self._data_plane.write_state(link, SEALED_GENERATION_KEY, value)
             owned = await self._data_plane.confirm_ownership(link)

@@ -29,8 +29,9 @@ from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, subtract_
 from rokstad.storage.range_list import collapse_history
 from rokstad.storage.summary import (
     SEALED_GENERATION_KEY,
-    encode_generation,
+    decode_generation,
     get_horizon,
+    get_seal_log,
     get_sealed_generation,
     list_metadata_records,
 )
@@ -219,10 +220,11 @@ class CollectorDriver:
 
     def _save_inherited_generation(self, session: GatewaySession) -> None:
         """Replicate the gateway's evidence of a seal that an old disk hides from this majority."""
-        generation = session.inherited_grants.sealed_generation if session.inherited_grants else 0
-        if not self._is_rate_table_complete and generation > get_sealed_generation(self._durable):
+        value = session.inherited_grants.seal_log if session.inherited_grants else b""
+        is_newer = decode_generation(value) > get_sealed_generation(self._durable)
+        if is_newer and not self._is_rate_table_complete:
             revision = self._publisher.owned.epoch.number, 0
-            record = StateRecord(SEALED_GENERATION_KEY, revision, encode_generation(generation))
+            record = StateRecord(SEALED_GENERATION_KEY, revision, value)
             self._submit_write([record], lambda: None)
 
     def _record_failure(self, failure: worker_messages.Failure) -> None:
@@ -268,7 +270,7 @@ class CollectorDriver:
                 may_wait=not (result.is_urgent or session.reports_commits),
             )
             self._side_information.publish_blocks(self._context.link, result.records)
-        grants = replace(result.open_grants, sealed_generation=get_sealed_generation(self._durable))
+        grants = replace(result.open_grants, seal_log=get_seal_log(self._durable))
         session.send_reply(result.beacons, grants)
         if self._overwritten:
             self._declare_losses(collector)

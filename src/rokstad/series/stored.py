@@ -94,6 +94,8 @@ class StoredSeries:
         self._newest = summary.newest.get(stream_id)
         self._envelopes = summary.envelopes.get(stream_id, ())
         self._time_errors = summary.time_errors.get(stream_id, ())
+        # The rows from this second on depend on a seal that `sensor` lacks.
+        self.hidden_second = MAX_SECOND
         self._recovered = sensor.recovered_ranges
         self._has_late_upload = LATE_UPLOAD_KEY in summary.states
         self._sealed_gaps: tuple[Range, ...] = ()
@@ -130,6 +132,8 @@ class StoredSeries:
             return False
         if self._is_device_query or end <= self.start:
             return True
+        if end > self.hidden_second:
+            return False
         if (sensor.is_end_unsealed and end > self.end) or self.list_recoveries(start, end):
             return False
         if sensor.is_start_unsealed and (sensor.is_abandoned or self.get_stored_end() > self.start):

@@ -9,6 +9,7 @@ import hashlib
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -20,15 +21,22 @@ from rokstad.storage.errors import DamagedDataError, StorageError, translate_os_
 from rokstad.storage.files import sync_path
 from rokstad.storage.private_files import write_private_file
 
-# (sensor id, error bound): with the link and the address, all that a device's key depends on.
-Identity = tuple[str, float]
+
+class Identity(NamedTuple):
+    """With the link and the address, all that a device's key depends on."""
+
+    sensor_id: str
+    error_bound: float
+    installation_id: int = 0
+
+
 # Indexed by address.
 Identities = tuple[Identity, ...]
 # Keyed by link.
 IdentityMap = dict[str, Identities]
 
 # The identity of an address that has records, but is in no known inventory. No sensor id is empty.
-UNKNOWN_IDENTITY = ("", ERROR_BOUND)
+UNKNOWN_IDENTITY = Identity("", ERROR_BOUND)
 # Within a store's directory. It has one file per link.
 _DIRECTORY = "identities"
 # The format version of those files.
@@ -39,14 +47,16 @@ _TRANSFERS_DIRECTORY = "transfers"
 
 def list_identities(sensors: Iterable[SensorInfo]) -> Identities:
     """Return the identities of a link's `sensors`."""
-    return tuple((sensor.sensor_id, float(sensor.error_bound)) for sensor in sensors)
+    return tuple(
+        Identity(each.sensor_id, float(each.error_bound), each.installation_id) for each in sensors
+    )
 
 
 def create_sensors(link: str, identities: Identities) -> list[SensorInfo]:
     """Return sensors with the fields that a segment's files contain."""
     return [
         SensorInfo(sensor_id, "", link, "", error_bound=error_bound)
-        for sensor_id, error_bound in identities
+        for sensor_id, error_bound, _ in identities
     ]
 
 
@@ -84,7 +94,7 @@ def derive_superseded_name(link: str, identities: Identities) -> str:
 
 
 def _number_occurrences(identities: Identities) -> Iterator[tuple[Identity, int]]:
-    """A replaced sensor has several installations with one identity, which match in order."""
+    """Installations from before release 0.3.0 can share an identity. They match in order."""
     counts = Counter[Identity]()
     for identity in identities:
         counts[identity] += 1

@@ -161,8 +161,9 @@ def transfer_link(
     records = [*_translate_metadata(summary, addresses), *common_chunks]
     omissions = [
         f"the readings of sensor {stored[address][0]!r} with error_bound={stored[address][1]} on "
-        f"link {link!r}, which the node's inventory lacks; repeat the command that installed it, "
-        "and restore again"
+        f"link {link!r}, which the node's inventory lacks; repeat the command that installed it"
+        + (f" with --installation-id {each:016x}" if (each := stored[address][2]) else "")
+        + ", and restore again"
         if stored[address] != UNKNOWN_IDENTITY
         else f"the readings at {address=} of link {link!r}, whose sensor is unknown"
         for address in sorted(set(map(get_address, summary.covered.keys() - addresses.keys())))

@@ -43,7 +43,7 @@ from rokstad.storage.range_list import remove_seconds_before
 
 HORIZON_KEY = "retention/horizon/1"
 # The generation of the configuration from which the link's newest seal was computed, as a
-# big-endian integer. An owner with an earlier one may lack that boundary.
+# big-endian integer. An owner with an earlier one may lack that boundary; see `series.seal_log`.
 SEALED_GENERATION_KEY = "register/generation/1"
 # An empty record: an edge collector has uploaded readings for lost seconds of the link. From then
 # on, a lost second stays lost until an operator includes its reading.
@@ -57,8 +57,18 @@ def encode_generation(generation: int) -> bytes:
 
 def get_sealed_generation(summary: LinkSummary) -> int:
     """Return the generation under `SEALED_GENERATION_KEY`, or 0."""
+    return decode_generation(get_seal_log(summary))
+
+
+def get_seal_log(summary: LinkSummary) -> bytes:
+    """Return the value under `SEALED_GENERATION_KEY`, which is empty without a seal."""
     record = summary.states.get(SEALED_GENERATION_KEY)
-    return int.from_bytes(record.value) if record else 0
+    return record.value if record else b""
+
+
+def decode_generation(value: bytes) -> int:
+    """Return the generation with which a value of `SEALED_GENERATION_KEY` begins."""
+    return int.from_bytes(value[:8])
 
 
 def encode_horizon(second: int) -> bytes:

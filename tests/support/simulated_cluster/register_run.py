@@ -21,9 +21,10 @@ from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import RokstadError, UnavailableError
 from rokstad.series.corrections import Inclusion, include_readings, report_installation
+from rokstad.series.seal_log import extend_seal_log
 from rokstad.series.seals import compute_seals
 from rokstad.simulation.field import LinkField
-from rokstad.storage.summary import SEALED_GENERATION_KEY, encode_generation
+from rokstad.storage.summary import SEALED_GENERATION_KEY
 from tests.support.delivery import list_rows
 from tests.support.series_model import SeriesModel
 from tests.support.simulated_cluster.cluster import START_SECOND, ClusterOptions, SimulatedCluster
@@ -39,7 +40,9 @@ _AUTHOR = Author("admin", 1)
 def seal_installations(cluster, node, link, commit_delay_seconds=0.0):
     """Make one attempt at the steps of `SealService` on the owner `node`."""
     owner, source = node.get_owner(link), node.sources[link]
-    owned, value = owner.publisher.owned, encode_generation(node.configuration.generation)
+    owned = owner.publisher.owned
+    seals = compute_seals(source.unsealed, owned.summary)
+    value = extend_seal_log(owned.summary, node.configuration.generation, seals)
 
     def commit_seals():
         edit = partial(apply_seals, seals=compute_seals(source.unsealed, owned.summary))
@@ -175,6 +178,7 @@ class RegisterRun:
         chain, extents, owners = index_installations(configuration, [sensor_id])[sensor_id], {}, {}
         for sensor in chain:
             node, source, has_read_quorum = owners[sensor.link] = self._choose_owner(sensor.link)
+            may_serve_rows = source.may_serve_rows(node.configuration)
             series = source.get_series(sensor.address)
             checksums = {
                 compute_inventory_checksum([each], [0]) for each in (sensor, series.sensor)
@@ -182,7 +186,7 @@ class RegisterRun:
             if not (
                 len(checksums) == 1
                 and has_read_quorum
-                and source.has_all_seals(node.configuration)
+                and may_serve_rows
                 and series.is_sealed(MIN_SECOND, MAX_SECOND)
             ):
                 raise UnavailableError(sensor.link)

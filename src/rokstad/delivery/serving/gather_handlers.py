@@ -123,15 +123,15 @@ class GatherHandlers:
     ) -> AsyncIterator[tuple[str, ServedLink, list[StoredSeries]]]:
         """Yield the links that wait for no seal. The sender repeats the request for the others."""
         async for link, served in self._iterate_answerable(request):
+            if not served.source.may_serve_rows(self._context.configuration):
+                continue
             installations = [
                 served.source.get_series(
                     address, is_device_query=request.is_device_query, branch_id=request.branch_id
                 )
                 for address in request.addresses[link]
             ]
-            if served.source.has_all_seals(self._context.configuration) and all(
-                each.is_sealed(request.start, request.end) for each in installations
-            ):
+            if all(each.is_sealed(request.start, request.end) for each in installations):
                 yield link, served, installations
 
     async def _iterate_answerable(

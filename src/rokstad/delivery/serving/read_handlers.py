@@ -126,6 +126,6 @@ class ReadHandlers:
         served = self._served.links.get(request.link)
         if served is None:
             raise UnavailableError("its elected owner has no majority of replicas")
-        if not served.source.has_all_seals(self._context.configuration):
+        if not served.source.may_serve_rows(self._context.configuration):
             raise UnavailableError("its owner lacks the latest change of its devices")
         return served.source.plan_spans(request, has_read_quorum=served.owned.has_read_quorum)

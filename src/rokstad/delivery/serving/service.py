@@ -105,7 +105,10 @@ class DeliveryService:
             configuration = self._context.configuration
             links, revision = configuration.links, configuration.register_revision
             if links is not self._catalog.links or revision != self._catalog.revision:
-                arguments = configuration.generation, revision, configuration.incarnation.number
+                restore_revision = max(
+                    configuration.restore_revision, configuration.incarnation.number
+                )
+                arguments = configuration.generation, revision, restore_revision
                 self._catalog = await self.stream_workers.run_function(Catalog, links, *arguments)
             return self._catalog
 

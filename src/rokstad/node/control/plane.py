@@ -5,6 +5,7 @@ import contextlib
 import time
 from typing import TYPE_CHECKING
 
+from rokstad.configuration.incarnations import begin_restore_revision
 from rokstad.configuration.local_copy import CopyUpdate, DiskState
 from rokstad.configuration.model import NodeInfo
 from rokstad.context.node_context import NodeContext
@@ -130,6 +131,9 @@ class ControlPlane:
                 elif versions[0] != versions[1] and is_overdue:
                     await self._replica.synchronize_copy()
                     await self._writer.publish_version()
+                if self._copy.is_revision_due and self.context.is_configuration_current:
+                    await self._writer.update_configuration(begin_restore_revision)
+                    self._copy.is_revision_due = False
             # This writes the files at start-up, and again after a failed write.
             if self.context.is_configuration_current:
                 await self._replica.apply_update(CopyUpdate(), name)
