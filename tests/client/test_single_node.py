@@ -333,3 +333,15 @@ def test_documented_examples(cluster, monkeypatch):
     ok_count = 2 * SHORT_SECONDS + preloaded.LONG_SECONDS + 2
     assert dict(names["states"]) == {"ok": ok_count, "no_reading": 1, "lost": 1, "undecoded": 1}
     assert pq.read_schema("readings.parquet").field("sensor_id").type == pa.string()
+
+
+@pytest.mark.parametrize(("interval", "row_count"), [("200ms", 60), ("20s", 3), ("1d", 1)])
+def test_url_of_the_grafana_recipe(http, interval, row_count):
+    manual = (Path(__file__).parents[2] / "docs" / "integrations.md").read_text()
+    [url] = re.findall(r"^/api/v1/readings\S+", manual, re.MULTILINE)
+    variables = {"sensor:percentencode": "a", "__interval": interval}
+    variables |= {"__from": 1000 * START - 437, "__to": 1000 * (START + 60) - 437}
+    url = re.sub(r"\$\{(.+?)\}", lambda match: str(variables[match[1]]), url)
+    rows = http.get(url).raise_for_status().json()["readings"]
+    assert len(rows) == row_count
+    assert (rows[0]["min"], rows[-1]["max"]) == pytest.approx((0, 59), abs=0.05)
