@@ -30,7 +30,7 @@ def find_missing_records(summary: PackedSummary, period: Period) -> MissingRecor
     missing = MissingRecords(
         covered.clip_seconds(horizon),
         lost.clip_seconds(horizon),
-        summary.find_missing_chunks(each for each in period.chunks if each not in own.chunks),
+        summary.find_missing_chunks(period.decode_chunks() if period.chunks != own.chunks else ()),
     )
     is_empty = not (missing.covered.range_count or missing.lost.range_count or missing.chunks)
     return None if is_empty else missing

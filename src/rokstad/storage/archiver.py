@@ -127,7 +127,7 @@ class Archiver:
         catalog.remove_segments(
             [name for name, item in catalog.segments.items() if item.end <= horizon]
         )
-        headers = self._store.log.list_chunk_headers(link)
+        headers = self._store.log.list_chunk_headers(link, horizon)
         self._store.log.release_chunks(link, [each for each in headers if each.is_expired(horizon)])
         previous = self._first_seen.get(link, {})
         first_seen = {
@@ -151,6 +151,7 @@ class Archiver:
             self._store.rewrite_metadata(link)
         if has_sealed:
             # Every chunk is read once a day, so that damage is found while other copies remain.
+            headers = self._store.log.list_chunk_headers(link)
             hour_count = DAY_SECONDS // HOUR_SECONDS
             for header in headers[int(now // HOUR_SECONDS) % hour_count :: hour_count]:
                 self._store.read_chunks(link, [header.key])

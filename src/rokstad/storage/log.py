@@ -12,7 +12,7 @@ import itertools
 import struct
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import Final
 
 import msgspec
@@ -23,6 +23,7 @@ from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import ChunkHeader, LogChunk, LostRange, Record
 from rokstad.storage.batches import ADDRESS_MASK_BITS, BlockBatch, BlockTable
 from rokstad.storage.checksums import append_checksum, strip_checksum
+from rokstad.storage.chunk_index import ChunkIndex, ChunkRow, decode_headers
 from rokstad.storage.compressed_rows import CompressedRows
 from rokstad.storage.coverage import HOUR_SECONDS, MAX_SECOND, MIN_SECOND
 from rokstad.storage.database import Database
@@ -73,6 +74,7 @@ Entry = BlockEntry | MetadataEntry | ChunkEntry
 
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(tuple[int, Entry])
+_chunk_row_decoder = msgspec.msgpack.Decoder(ChunkRow)
 
 
 class RecordLog:
@@ -85,8 +87,7 @@ class RecordLog:
         # A write takes this lock, so other callers only copy or swap an index while they hold it.
         self._index_lock = threading.Lock()
         self._indexes: dict[str, dict[int | None, CompressedRows]] = defaultdict(dict)
-        # By link and key: the row id and the header of the longest chunk.
-        self._chunk_rows: dict[str, dict[str, tuple[int, ChunkHeader]]] = defaultdict(dict)
+        self._chunk_indexes: dict[str, ChunkIndex] = defaultdict(ChunkIndex)
         self._dropped_chunk_ids: list[int] = []
         self._dropped_indexes: list[CompressedRows] = []
         self._metadata_bytes: Counter[str] = Counter()
@@ -94,15 +95,21 @@ class RecordLog:
 
     def replay_entries(self) -> Iterator[Entry]:
         """Index and yield every intact entry. Call this once, before any other method."""
-        row_id = 0
+        # By link: the encoded `ChunkRow`s, which are indexed in one call.
+        row_id, chunk_rows = 0, defaultdict[str, list[bytes]](list)
         for row_id, value in self.database.scan_rows():
             decoded = decode_entry(value)
             if decoded is None or decoded[0] != row_id:
                 self.damaged_entry_count += 1
                 self._released_ids.add_ids([row_id])
+                continue
+            if isinstance(entry := decoded[1], ChunkEntry):
+                chunk_rows[entry.link].append(_encoder.encode((row_id, entry.chunk.header)))
             else:
-                self._index_entry(*decoded, len(value))
-                yield decoded[1]
+                self._index_entry(row_id, entry, len(value))
+            yield entry
+        for link, rows in chunk_rows.items():
+            self._index_chunks(link, list(map(_chunk_row_decoder.decode, rows)))
         self._row_ids = itertools.count(row_id + 1)
 
     def append_entries(self, entries: Sequence[Entry]) -> None:
@@ -164,14 +171,18 @@ class RecordLog:
             raise DamagedDataError(f"{count} log entries are damaged for {link=}, {hour=}")
         return BlockTable.from_batches(batches)
 
-    def list_chunk_headers(self, link: str) -> list[ChunkHeader]:
-        """Return the headers of the link's chunks."""
-        with self._index_lock:
-            return [header for _, header in self._chunk_rows.get(link, {}).values()]
+    def list_chunk_headers(self, link: str, end: int = MAX_SECOND) -> list[ChunkHeader]:
+        """Return the headers of the link's chunks in the periods that start before second `end`."""
+        periods = sorted(self.get_chunk_periods(link).items())
+        return [each for start, data in periods if start < end for each in decode_headers(data)]
+
+    def get_chunk_periods(self, link: str) -> Mapping[int, bytes]:
+        """Return `ChunkIndex.periods`. It is the same object for as long as it is unchanged."""
+        return self._get_chunk_index(link).periods
 
     def read_chunk(self, link: str, key: str) -> LogChunk | None:
         """Return a chunk, or None. Raises `DamagedDataError` after unindexing a damaged one."""
-        while row := self._chunk_rows.get(link, {}).get(key):
+        while row := self._find_chunk_row(link, key):
             for value in self.database.read_values([row[0]]):
                 match decode_entry(value):
                     case (_, ChunkEntry(chunk=chunk)) if chunk.header == row[1]:
@@ -185,10 +196,9 @@ class RecordLog:
     def release_chunks(self, link: str, headers: Sequence[ChunkHeader]) -> int:
         """Unindex the chunks that still have `headers`, queue their deletion, and count them."""
         with self._index_lock:
-            rows = self._chunk_rows.get(link, {})
-            keys = [each.key for each in headers if each.key in rows and rows[each.key][1] == each]
-            self._dropped_chunk_ids += [rows.pop(key)[0] for key in keys]
-        return len(keys)
+            row_ids = self._get_chunk_index(link).remove_headers(headers)
+            self._dropped_chunk_ids += row_ids
+        return len(row_ids)
 
     def release_hour(self, link: str, hour: int, last_row_id: int) -> None:
         """Unindex the hour's entries up to `last_row_id`, and queue their deletion."""
@@ -204,7 +214,7 @@ class RecordLog:
         """Unindex every entry of `link` without examining any, and queue their deletion."""
         with self._index_lock:
             self._dropped_indexes += self._indexes.pop(link, {}).values()
-            self._dropped_chunk_ids += [row[0] for row in self._chunk_rows.pop(link, {}).values()]
+            self._dropped_chunk_ids += self._chunk_indexes.pop(link, ChunkIndex()).list_row_ids()
             del self._metadata_bytes[link]
 
     def collect_released_ids(self) -> RowIdSet:
@@ -231,21 +241,22 @@ class RecordLog:
             self._metadata_bytes[entry.link] += byte_count
             hour, row = _METADATA, _INDEX_ROW.pack(row_id, 0, 0, 0)
         else:
-            self._index_chunk(entry.link, row_id, entry.chunk.header)
+            self._index_chunks(entry.link, [(row_id, entry.chunk.header)])
             return
         indexes = self._indexes[entry.link]
         if hour not in indexes:
             indexes[hour] = CompressedRows(_INDEX_ROW.size)
         indexes[hour].append_rows(row)
 
-    def _index_chunk(self, link: str, row_id: int, header: ChunkHeader) -> None:
-        rows = self._chunk_rows[link]
-        previous = rows.get(header.key)
-        if previous is None or previous[1].end <= header.end:
-            rows[header.key] = row_id, header
-            self._dropped_chunk_ids += [previous[0]] if previous else []
-        else:
-            self._dropped_chunk_ids.append(row_id)
+    def _index_chunks(self, link: str, rows: list[ChunkRow]) -> None:
+        self._dropped_chunk_ids += self._chunk_indexes[link].add_rows(rows)
+
+    def _get_chunk_index(self, link: str) -> ChunkIndex:
+        return self._chunk_indexes.get(link) or ChunkIndex()
+
+    def _find_chunk_row(self, link: str, key: str) -> ChunkRow | None:
+        with self._index_lock:
+            return self._get_chunk_index(link).find_row(key)
 
     def _release_rows(self, link: str, hour: int | None, row_ids: Container[int]) -> int:
         """Release the indexed entries among `row_ids`, and return their number."""

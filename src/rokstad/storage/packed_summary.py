@@ -7,22 +7,23 @@ that it needs.
 """
 
 import hashlib
-from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
 
 from rokstad.protocol.records import ChunkHeader, LinkSummary, StateRecord
+from rokstad.storage import chunk_index
+from rokstad.storage.chunk_index import (
+    decode_headers,
+    find_key_periods,
+    get_period_start,
+)
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, list_periods
-from rokstad.storage.policy import SEGMENT_PERIODS
 from rokstad.storage.range_table import RangeTable, decode_table, encode_table
 from rokstad.storage.summary import find_missing_chunks, get_horizon
 
-PERIOD_SECONDS = SEGMENT_PERIODS[-1]
-# The approximate size of an encoded `ChunkHeader`.
-_CHUNK_HEADER_BYTES = 80
+PERIOD_SECONDS = chunk_index.PERIOD_SECONDS
 
 _summary_decoder = msgspec.msgpack.Decoder(LinkSummary)
 
@@ -34,13 +35,13 @@ class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: int = 0
     covered: bytes = b""
     lost: bytes = b""
-    chunks: tuple[ChunkHeader, ...] = ()
+    chunks: bytes = b""
     reading_count: int = 0
 
     @property
     def byte_count(self) -> int:
-        """The approximate encoded size. It is 0 only for an empty period."""
-        return len(self.covered) + len(self.lost) + _CHUNK_HEADER_BYTES * len(self.chunks)
+        """The encoded size. It is 0 only for an empty period."""
+        return len(self.covered) + len(self.lost) + len(self.chunks)
 
     def decode_covered(self) -> RangeTable:
         """Return the seconds that have a block."""
@@ -50,11 +51,15 @@ class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
         """Return the seconds that are recorded as lost."""
         return decode_table(self.lost, self.start)
 
+    def decode_chunks(self) -> list[ChunkHeader]:
+        """Return the headers of the chunks."""
+        return decode_headers(self.chunks)
+
     def replace_parts(
         self,
         covered: RangeTable | None = None,
         lost: RangeTable | None = None,
-        chunks: tuple[ChunkHeader, ...] | None = None,
+        chunks: bytes | None = None,
     ) -> "Period":
         """Return a period with the parts that are not None, which must be within this one."""
         parts = (
@@ -62,8 +67,7 @@ class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
             self.lost if lost is None else encode_table(lost, self.start),
             self.chunks if chunks is None else chunks,
         )
-        versions = [(header.key, header.end) for header in parts[2]]
-        digest = _compute_digest(msgspec.msgpack.encode((self.start, *parts[:2], versions)))
+        digest = _compute_digest(msgspec.msgpack.encode((self.start, *parts)))
         reading_count = self.reading_count if covered is None else covered.count_seconds()
         return Period(self.start, digest, *parts, reading_count)
 
@@ -117,8 +121,11 @@ class PackedSummary(NamedTuple):
         """Return the unexpired `headers` that have entries which this summary lacks."""
         if not (headers := list(headers)):
             return []
-        # A step of the clock can move a chunk to another period, so all of them are searched.
-        chunks = _index_chunks(self.periods.values())
+        chunks = _index_chunks(map(self.get_period, set(map(get_period_start, headers))))
+        if absent_keys := {each.key for each in headers} - chunks.keys():
+            encoded = {start: period.chunks for start, period in self.periods.items()}
+            starts = {start for key in absent_keys for start in find_key_periods(encoded, key)}
+            chunks |= _index_chunks(map(self.get_period, starts))
         return find_missing_chunks(LinkSummary(states=dict(self.states), chunks=chunks), headers)
 
     def unpack_coverage(self, start: int = MIN_SECOND, end: int = MAX_SECOND) -> Coverage:
@@ -158,17 +165,9 @@ def unpack_history(periods: Sequence[Period]) -> LinkSummary:
     return LinkSummary(*coverages, chunks=_index_chunks(periods))
 
 
-def group_chunks(headers: Iterable[ChunkHeader]) -> dict[int, tuple[ChunkHeader, ...]]:
-    """Return `headers` by the start of their period, in the order of their keys."""
-    groups = defaultdict(list)
-    for header in sorted(headers, key=attrgetter("key")):
-        groups[int(header.recorded[0]) // PERIOD_SECONDS * PERIOD_SECONDS].append(header)
-    return {start: tuple(group) for start, group in groups.items()}
-
-
 def list_used_periods(summary: LinkSummary) -> set[int]:
     """Return the starts of the periods in which `summary` has a block or a chunk."""
-    starts = set(group_chunks(summary.chunks.values()))
+    starts = set(map(get_period_start, summary.chunks.values()))
     for ranges in summary.covered.values():
         for start, end in ranges:
             starts.update(list_periods(start, end, PERIOD_SECONDS))
@@ -176,7 +175,7 @@ def list_used_periods(summary: LinkSummary) -> set[int]:
 
 
 def _index_chunks(periods: Iterable[Period]) -> dict[str, ChunkHeader]:
-    return {header.key: header for period in periods for header in period.chunks}
+    return {header.key: header for period in periods for header in period.decode_chunks()}
 
 
 def _compute_digest(data: bytes) -> int:

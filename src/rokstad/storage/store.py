@@ -15,7 +15,6 @@ from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.protocol.records import (
     Block,
-    ChunkHeader,
     LinkSummary,
     LogChunk,
     Record,
@@ -133,7 +132,7 @@ class Store:
 
     def get_packed_summary(self, link: str) -> PackedSummary:
         """Return the merged records of `link`, at a cost that depends on the new ones."""
-        return self._build_summary(link, self.log.list_chunk_headers(link))
+        return self._build_summary(link, self.log.get_chunk_periods(link))
 
     def get_coverage(self, link: str, start: int, end: int) -> Coverage:
         """Return the seconds of `link` within `[start, end)` that have a block."""
@@ -414,12 +413,12 @@ class Store:
         return bool(subtract_coverage(*coverages))
 
     def _build_summary(
-        self, link: str, chunk_headers: Sequence[ChunkHeader] | None = None
+        self, link: str, chunk_periods: Mapping[int, bytes] | None = None
     ) -> PackedSummary:
         with self._state_lock:
             stored = self._get_link(link)
             snapshot = stored.copy()
-        summary = snapshot.build_summary(chunk_headers)
+        summary = snapshot.build_summary(chunk_periods)
         with self._state_lock:
             stored.adopt_summary(snapshot)
         return summary

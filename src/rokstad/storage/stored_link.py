@@ -1,13 +1,14 @@
 """What a store keeps in memory about one link."""
 
 import copy
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from rokstad.protocol.rates import NO_EPOCH, Epoch
-from rokstad.protocol.records import ChunkHeader, LinkSummary, LostRange, Record, StateRecord
+from rokstad.protocol.records import LinkSummary, LostRange, Record, StateRecord
 from rokstad.storage.batches import HEADER_BYTES, BlockBatch, BlockTable
+from rokstad.storage.chunk_index import decode_headers, encode_headers
 from rokstad.storage.compressed_rows import CompressedRows
 from rokstad.storage.coverage import HOUR_SECONDS, MIN_SECOND, unpack_coverage
 from rokstad.storage.envelopes import OBSOLETE_ENVELOPES_KEY
@@ -17,7 +18,6 @@ from rokstad.storage.packed_summary import (
     PackedSummary,
     Period,
     SensorTables,
-    group_chunks,
 )
 from rokstad.storage.range_table import EMPTY_TABLE, RangeTable, decode_table
 from rokstad.storage.segment import Segment
@@ -44,7 +44,7 @@ class StoredLink:
     """
 
     __slots__ = (
-        "_chunk_headers",
+        "_chunk_periods",
         "_entry_count",
         "_merged_horizon",
         "_periods",
@@ -65,8 +65,8 @@ class StoredLink:
         self._merged_horizon = self.get_horizon()
         self._tables = SensorTables.from_summary(summary) if summary else _EMPTY_TABLES
         self._periods: dict[int, Period] = {}
-        # The headers that `_periods` reflects, or None if the horizon has moved since.
-        self._chunk_headers: Sequence[ChunkHeader] | None = None
+        # The `ChunkIndex.periods` that `_periods` reflects, or None if the horizon has moved since.
+        self._chunk_periods: Mapping[int, bytes] | None = None
         self._clear_backlog()
         self._entry_count = 0
         self.epoch = epoch
@@ -100,8 +100,8 @@ class StoredLink:
         """Return a copy of the state records, by key."""
         return self._state_summary.states.copy()
 
-    def build_summary(self, chunk_headers: Sequence[ChunkHeader] | None = None) -> PackedSummary:
-        """Merge everything that was added. Without `chunk_headers`, the chunks may be outdated."""
+    def build_summary(self, chunk_periods: Mapping[int, bytes] | None = None) -> PackedSummary:
+        """Merge everything that was added. Without `chunk_periods`, the chunks may be outdated."""
         has_new_horizon = self.get_horizon() != self._merged_horizon
         if has_new_horizon:
             self._expire_seconds()
@@ -109,8 +109,8 @@ class StoredLink:
         if has_new_horizon or has_new_blocks or self._unmerged_record_count:
             self._merge_ranges(self._list_unmerged_blocks(), self._merge_records(has_new_horizon))
             self._clear_backlog()
-        if chunk_headers is not None and chunk_headers != self._chunk_headers:
-            self._set_chunks(chunk_headers)
+        if chunk_periods is not None and chunk_periods is not self._chunk_periods:
+            self._set_chunks(chunk_periods)
         return PackedSummary(self.get_states(), self._tables, self._periods)
 
     def copy(self) -> "StoredLink":
@@ -126,7 +126,7 @@ class StoredLink:
         if snapshot._entry_count == self._entry_count:
             self._tables, self._periods = snapshot._tables, snapshot._periods
             self._merged_horizon = snapshot._merged_horizon
-            self._chunk_headers = snapshot._chunk_headers
+            self._chunk_periods = snapshot._chunk_periods
             self._clear_backlog()
 
     def add_entry(self, entry: Entry) -> None:
@@ -231,7 +231,7 @@ class StoredLink:
 
     def _expire_seconds(self) -> None:
         horizon = self._merged_horizon = self.get_horizon()
-        self._chunk_headers = None
+        self._chunk_periods = None
         self._replace_periods(
             [
                 period.replace_parts(
@@ -243,13 +243,15 @@ class StoredLink:
             ]
         )
 
-    def _set_chunks(self, headers: Sequence[ChunkHeader]) -> None:
-        self._chunk_headers, horizon = headers, self._merged_horizon
-        groups = group_chunks(each for each in headers if not each.is_expired(horizon))
-        changed = []
-        for period in map(self._get_period, groups.keys() | self._periods.keys()):
-            if (chunks := groups.get(period.start, ())) != period.chunks:
-                changed.append(period.replace_parts(chunks=chunks))
+    def _set_chunks(self, chunk_periods: Mapping[int, bytes]) -> None:
+        self._chunk_periods, horizon, changed = chunk_periods, self._merged_horizon, []
+        for period in map(self._get_period, chunk_periods.keys() | self._periods.keys()):
+            data = chunk_periods.get(period.start, b"")
+            if period.start < horizon:
+                headers = decode_headers(data)
+                data = encode_headers([each for each in headers if not each.is_expired(horizon)])
+            if data != period.chunks:
+                changed.append(period.replace_parts(chunks=data))
         self._replace_periods(changed)
 
     def _get_period(self, start: int) -> Period:

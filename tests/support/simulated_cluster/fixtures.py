@@ -11,7 +11,7 @@ from rokstad.protocol.beacon import RateCommand
 from rokstad.protocol.records import Block, LinkSummary
 from rokstad.replication import comparison, merges
 from rokstad.replication.coverage import count_readings
-from rokstad.storage import packed_summary, stored_link
+from rokstad.storage import chunk_index, packed_summary, stored_link
 from rokstad.storage.summary import copy_summary
 from tests.support.simulated_cluster.cluster import (
     LINK,
@@ -40,7 +40,7 @@ def run_cluster(*, has_gateway: bool = True, **options: Any) -> Iterator[Simulat
 def shorten_periods(seconds: int = 8) -> Iterator[None]:
     """Scale the summaries' periods and pages down, so that a minute of readings spans several."""
     with ExitStack() as stack:
-        for module in (packed_summary, stored_link, comparison, merges):
+        for module in (chunk_index, packed_summary, stored_link, comparison, merges):
             stack.enter_context(patch.object(module, "PERIOD_SECONDS", seconds))
         stack.enter_context(patch.object(comparison, "_PAGE_BYTES", 100))
         yield
