@@ -136,7 +136,8 @@ class Connection(asyncio.Protocol):
             if len(received) < end:
                 break
             try:
-                frame = _decoder.decode(received[_LENGTH_BYTES:end])
+                with memoryview(received)[_LENGTH_BYTES:end] as body:
+                    frame = _decoder.decode(body)
             except DECODE_ERRORS as error:
                 return self._reject_frame(str(error))
             del received[:end]

@@ -16,10 +16,10 @@ _MAX_ACTIVE_READINGS = 2 * MAX_BATCH_READINGS
 MAX_COPY_COUNT = 8
 # One copy from a peer transfers pieces while the other waits for an offer or for the disk.
 _MAX_PEER_COPY_COUNT = 2
-# 12 MiB, twice what 1 Gbit/s carries in a round trip of 50 ms. A live write can queue behind them.
-_MAX_ACTIVE_PIECES = 24
-# The copies from one peer leave some of its window of requests to the comparisons.
-_MAX_COPY_PIECES = 7
+# 16 MiB. 1 Gbit/s carries 6 in a round trip of 50 ms. A live write can queue behind them.
+_MAX_ACTIVE_PIECES = 16
+# The copies from one peer fit in its send buffer, and leave part of its window to comparisons.
+_MAX_COPY_PIECES = 6
 
 
 class Copy(Protocol):

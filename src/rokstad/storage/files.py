@@ -43,10 +43,11 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
-def evict_cached_pages(file: BinaryIO) -> None:
+def evict_cached_pages(file: BinaryIO | int) -> None:
     """Start writing the file's dirty pages and drop its clean ones, where the platform allows."""
     if hasattr(os, "posix_fadvise"):
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        descriptor = file if isinstance(file, int) else file.fileno()
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def create_directory(path: Path) -> None:

@@ -35,7 +35,7 @@ from rokstad.storage.segment import (
 )
 from rokstad.storage.store import Store
 
-PIECE_BYTES = 16 * EXTENT_BYTES
+PIECE_BYTES = 32 * EXTENT_BYTES
 # A block costs about 20 times as much per reading as a file, which may duplicate other readings.
 _MIN_NEW_FRACTION = 1 / 8
 # An offer ends with the index that takes it beyond this size.
@@ -148,6 +148,7 @@ class IncomingSegment:
         # The catalog is taken first: if the link is dropped after this, it refuses the segment.
         self._catalog = store.archive.get_catalog(link)
         self._directory = Path(tempfile.mkdtemp(dir=store.directory / STAGING_DIRECTORY))
+        self._path_prefix = str(self._directory / self._name)
 
     def write_piece(self, piece: Piece, data: bytes) -> bool:
         """Write `data`, unless it fails its checksums. Return whether it was written."""
@@ -155,13 +156,16 @@ class IncomingSegment:
             verify_piece(self.index, piece, data)
         except DamagedDataError:
             return False
-        path = self._directory / f"{self._name}{piece.suffix}"
-        with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
-            file.seek(piece.offset)
-            file.write(data)
-            file.flush()
+        # Each call releases the GIL, and regaining it delays the event loop's decryption.
+        descriptor = os.open(f"{self._path_prefix}{piece.suffix}", os.O_WRONLY | os.O_CREAT, 0o666)
+        try:
+            offset = 0
+            while offset < len(data):
+                offset += os.pwrite(descriptor, data[offset:], piece.offset + offset)
             # Otherwise the final sync would write the whole file, and delay those of the log.
-            evict_cached_pages(file)
+            evict_cached_pages(descriptor)
+        finally:
+            os.close(descriptor)
         self._unwritten.discard(piece)
         return True
 
