@@ -2,19 +2,23 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from rokstad.configuration.model import Incarnation
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.delivery.cursor import Cursor
+from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.serving.service import DeliveryService
+from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import UnavailableError
 from rokstad.ownership.events import OwnedLink, OwnershipStarted, RecordsCommitted
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import SeriesStart
+from rokstad.storage.coverage import DAY_SECONDS
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 
 SENSORS = [create_sensor("a", "x", 0), create_sensor("b", "y", 0)]
@@ -113,3 +117,25 @@ def test_owner_without_a_quorum_serves_its_readings_but_does_not_claim_to_be_cur
         assert batch.checkpoint.unavailable_links == ["x"]
 
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize(
+    ("last_second", "grid", "expected_requests"),
+    [(9, None, 1), (9, FixedGrid(5), 1), (DAY_SECONDS, None, 2)],
+)
+def test_short_query_of_one_sensor_takes_one_request(last_second, grid, expected_requests):
+    async def run_query():
+        node = Node({"x": "live", "y": "live"})
+        node.commit_reading("x", last_second)
+        owned = node.service.served.links["x"].owned
+        owned.has_read_quorum = True
+        node.data_plane.confirm_ownership = AsyncMock(return_value=owned)
+        node.send_request = AsyncMock(side_effect=node.send_request)
+        await node.service.get_catalog()
+        plan = await node.service.plan_query(SENSORS[:1], MIN_SECOND, MAX_SECOND, grid)
+        rows = list_rows([batch async for batch in node.service.execute_query(plan)])
+        assert rows and rows == node.harness.read_rows(step=grid, sensors=SENSORS[:1])
+        assert node.data_plane.confirm_ownership.await_count == 1
+        return node.send_request.await_count
+
+    assert asyncio.run(run_query()) == expected_requests

@@ -101,6 +101,16 @@ class GatherRequest(_Message):
     branch_id: int | None = None
     # By link and address: the seconds whose readings extremes omit.
     flagged: dict[str, dict[int, list[Range]]] = {}
+    # For a `ShortRead`: the only address's span from `start` to `end`.
+    read: ReadRequest | None = None
+
+
+class ShortRead(_Message):
+    """A link's extents by address, and the reply to a `ReadRequest` of `spans`, if it has any."""
+
+    extents: dict[int, Range]
+    spans: list[Span] = []
+    content: bytes = b""
 
 
 class SensorReport(_Message):

@@ -25,7 +25,7 @@ from rokstad.delivery.batches import (
 )
 from rokstad.delivery.grids import SECONDS, Grid, find_indices
 from rokstad.delivery.intervals import decode_intervals
-from rokstad.delivery.messages import ReadRequest
+from rokstad.delivery.messages import ReadRequest, ShortRead
 from rokstad.delivery.packed_readings import build_batch_from_replies, pack_readings
 from rokstad.delivery.schemas import INTERVAL_SCHEMA
 from rokstad.delivery.selection import Catalog, SelectedDevice
@@ -171,6 +171,8 @@ class QueryPlan:
         self._sensors, self.revision = sensors, get_revision(sensors)
         self.grid, self._row_grid = grid, grid or SECONDS
         self._options = options
+        # The rows that the owner of the only installation has sent with its extent.
+        self.short_read: ShortRead | None = None
         self.schema = options.schema if grid is None else INTERVAL_SCHEMA
         bounds = np.array(_join_extents(sensors, extents), np.int64).reshape(-1, 2)
         self._starts = np.maximum(bounds[:, 0], requested[0])

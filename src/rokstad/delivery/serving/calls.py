@@ -45,6 +45,7 @@ PLANNED_READ = Call("delivery/1/planned-read", PlannedRead, bytes, is_bulk=True)
 # The reply is a number that changes while a `read_id` advances. It fails for an unknown one.
 READ_PROGRESS = Call("delivery/1/read-progress", int, int)
 EXTENTS = Call("delivery/2/extents", messages.GatherRequest, dict[str, dict[int, Range]])
+SHORT_READ = Call("delivery/1/short-read", messages.GatherRequest, dict[str, messages.ShortRead])
 GAPS = Call("delivery/3/gaps", messages.GatherRequest, dict[str, list[GapReport]])
 EXTREMES = Call("delivery/1/extremes", messages.GatherRequest, dict[str, dict[int, ExtremesReport]])
 LATEST = Call(

@@ -49,14 +49,14 @@ class GatherHandlers:
         self._data_plane = data_plane
         self._served = served
         self._workers = workers
-        calls.EXTENTS.register_handler(context.transport, self._answer_extents)
+        calls.EXTENTS.register_handler(context.transport, self.answer_extents)
         calls.GAPS.register_handler(context.transport, self._answer_gaps)
         calls.EXTREMES.register_handler(context.transport, self._answer_extremes)
         calls.LATEST.register_handler(context.transport, self._answer_latest)
         calls.SENSORS.register_handler(context.transport, self._answer_sensors)
         calls.NODE.register_handler(context.transport, self._answer_node)
 
-    async def _answer_extents(self, request: GatherRequest) -> dict[str, dict[int, Range]]:
+    async def answer_extents(self, request: GatherRequest) -> dict[str, dict[int, Range]]:
         max_age, extents = self._context.configuration.max_age, {}
         async for link, served, installations in self._iterate_sealed(request):
             silent_before = served.compute_silence_threshold(max_age)

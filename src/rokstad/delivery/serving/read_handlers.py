@@ -40,9 +40,9 @@ class ReadHandlers:
         self._stream_workers = stream_workers
         self._scheduler = scheduler
         calls.POLL.register_handler(context.transport, self._answer_poll)
-        calls.READ.register_handler(context.transport, self._answer_read)
+        calls.READ.register_handler(context.transport, self.answer_read)
         calls.LARGE_READ.register_handler(
-            context.transport, partial(self._answer_read, is_large=True)
+            context.transport, partial(self.answer_read, is_large=True)
         )
         calls.STORED_ENDS.register_handler(context.transport, self._answer_stored_ends)
 
@@ -108,7 +108,7 @@ class ReadHandlers:
                 del deltas[link]
         return deltas, reads
 
-    async def _answer_read(self, request: ReadRequest, *, is_large: bool = False) -> bytes:
+    async def answer_read(self, request: ReadRequest, *, is_large: bool = False) -> bytes:
         plans: list[SpanPlan] = []
         deadline = time.monotonic() + _PLANNING_SLICE_SECONDS
         for offset in range(0, len(request.spans), _PLANNED_SPAN_COUNT):

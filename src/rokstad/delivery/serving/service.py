@@ -17,9 +17,9 @@ from rokstad.delivery.annotations import Annotation, AnnotationIndex, upgrade_an
 from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.grids import Grid
-from rokstad.delivery.messages import GatherRequest
+from rokstad.delivery.messages import GatherRequest, ReadRequest
 from rokstad.delivery.packed_readings import PACKED_SCHEMA
-from rokstad.delivery.query import Page, QueryPlan, is_wide_query
+from rokstad.delivery.query import Page, QueryPlan, Segment, is_wide_query
 from rokstad.delivery.schemas import READING_SCHEMA, State
 from rokstad.delivery.selection import Catalog, SelectedDevice, group_addresses
 from rokstad.delivery.serving import calls
@@ -31,6 +31,7 @@ from rokstad.delivery.serving.read_handlers import ReadHandlers
 from rokstad.delivery.serving.read_scheduler import MAX_RUNNING_READS, ReadScheduler
 from rokstad.delivery.serving.remote_reads import read_from_owner
 from rokstad.delivery.serving.shared_streams import CheckpointedBatch, SharedStreams
+from rokstad.delivery.serving.short_reads import register_short_read_handler
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MIN_SECOND
@@ -84,9 +85,10 @@ class DeliveryService:
         self.shared_streams = SharedStreams(self.follow_stream)
         self._catalog_lock = asyncio.Lock()
         scheduler = ReadScheduler(context, data_plane, self.query_workers, self.large_query_workers)
-        ReadHandlers(context, self.served, self.stream_workers, scheduler)
+        read_handlers = ReadHandlers(context, self.served, self.stream_workers, scheduler)
         register_report_handler(context, self.served)
-        GatherHandlers(context, data_plane, self.served, self.stream_workers)
+        gather_handlers = GatherHandlers(context, data_plane, self.served, self.stream_workers)
+        register_short_read_handler(context, gather_handlers, read_handlers)
 
     async def run(self) -> None:
         """Sample the state of the served links until cancelled."""
@@ -203,8 +205,15 @@ class DeliveryService:
         request = GatherRequest(addresses, start, end)
         if count == 1 and isinstance(device := sensors[0], SelectedDevice):
             request.is_device_query, request.branch_id = True, device.branch_id
-        extents = await calls.gather_from_owners(self._context, calls.EXTENTS, request)
         options = RowOptions(schema, states, self.get_annotations())
+        if count == 1:
+            page, link = Page([Segment(sensors[0], start, end)], grid, options, 0), sensors[0].link
+            [request.read] = page.build_requests()
+            reply = (await calls.gather_from_owners(self._context, calls.SHORT_READ, request))[link]
+            plan = QueryPlan(sensors, {link: reply.extents}, (start, end), grid, options)
+            plan.short_read = reply
+            return plan
+        extents = await calls.gather_from_owners(self._context, calls.EXTENTS, request)
         return await workers.run_sized(
             QueryPlan, sensors, extents, (start, end), grid, options, sensor_count=count
         )
@@ -238,7 +247,7 @@ class DeliveryService:
         try:
             while True:
                 while len(reads) < _PREFETCHED_PAGE_COUNT and (page := next(pages, None)):
-                    reads.append((page, self._request_page(page, is_large=plan.is_large)))
+                    reads.append((page, self._request_page(plan, page)))
                 if not reads:
                     return
                 while len(builds) < min(len(reads), 1 if plan.grid is None else _BUILT_PAGE_COUNT):
@@ -259,10 +268,10 @@ class DeliveryService:
         finally:
             self._stream_count -= 1
 
-    def _request_page(self, page: Page, *, is_large: bool) -> dict[str, asyncio.Task[bytes]]:
-        return {
-            request.link: asyncio.create_task(
-                read_from_owner(self._context, request, is_large=is_large)
-            )
-            for request in page.build_requests()
-        }
+    def _request_page(self, plan: QueryPlan, page: Page) -> dict[str, asyncio.Task[bytes]]:
+        async def read_spans(request: ReadRequest) -> bytes:
+            if plan.short_read and plan.short_read.spans == request.spans:
+                return plan.short_read.content
+            return await read_from_owner(self._context, request, is_large=plan.is_large)
+
+        return {each.link: asyncio.create_task(read_spans(each)) for each in page.build_requests()}

@@ -1,5 +1,7 @@
 """Bearer tokens and roles. A path needs a token unless it is listed as public."""
 
+import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import Annotated
 
@@ -11,6 +13,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from rokstad.configuration.model import Role, Token, hash_token
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.schemas import GENERATION_HEADER
+from rokstad.delivery.serving.calls import discard_tasks
 from rokstad.errors import UnavailableError
 from rokstad.web.auth.session_cookies import SessionCookies, SessionId
 from rokstad.web.auth.sign_outs import SignOuts
@@ -36,6 +39,8 @@ _MINORITY_PATHS = frozenset(
         *("alarms", "alarms/acknowledgements", "alarms/shelves"),
     )
 )
+# The routes that change nothing and ask other nodes, so that they run during the confirmation.
+_SPECULATIVE_PATHS = frozenset({"/api/v1/readings", "/api/v1/latest"})
 
 
 class AuthenticationMiddleware:
@@ -53,18 +58,52 @@ class AuthenticationMiddleware:
             await self._app(scope, receive, send)
             return
         request = Request(scope)
-        secret, session_id = _get_credentials(request)
+        secret, _ = _get_credentials(request)
         request.state.token_hash = hash_token(secret)
-        if not await self._confirm_configuration(request, has_secret=bool(secret)):
-            body = {"detail": "the node cannot confirm its configuration with a majority of nodes"}
-            # There may be no node that can answer `status`.
-            if problem := self._context.check_history():
-                body["detail"] += f": it {problem}"
-            # With Refresh, a browser that asked for a page loads it again.
-            headers = {"Retry-After": "1", "Refresh": "3"}
-            response = JSONResponse(body, status.HTTP_503_SERVICE_UNAVAILABLE, headers)
-            await response(scope, receive, send)
-            return
+        if scope["path"] in _SPECULATIVE_PATHS and self._context.find_valid_token(secret):
+            await self._answer_speculatively(request, receive, send)
+        elif await self._confirm_configuration(request, has_secret=bool(secret)):
+            await self._answer_request(scope, receive, send)
+        else:
+            await _build_unconfirmed_response(self._context)(scope, receive, send)
+
+    async def _answer_speculatively(self, request: Request, receive: Receive, send: Send) -> None:
+        """Withhold the response until the confirmation. If that finds a change, begin again."""
+        scope, configuration = request.scope, self._context.configuration
+        messages, is_released = deque[Message](), asyncio.Event()
+
+        async def receive_and_record() -> Message:
+            messages.append(await receive())
+            return messages[-1]
+
+        async def receive_again() -> Message:
+            return messages.popleft() if messages else await receive()
+
+        async def send_when_released(message: Message) -> None:
+            await is_released.wait()
+            await send(message)
+
+        request.state.is_configuration_confirmed = True
+        attempt = asyncio.create_task(
+            self._answer_request(dict(scope), receive_and_record, send_when_released)
+        )
+        try:
+            is_confirmed = await self._confirm_configuration(request, has_secret=True)
+            is_unchanged = self._context.configuration is configuration
+            if is_confirmed and is_unchanged and request.state.is_configuration_confirmed:
+                is_released.set()
+                return await attempt
+        finally:
+            discard_tasks([attempt])
+        await asyncio.wait([attempt])
+        if is_confirmed:
+            await self._answer_request(scope, receive_again, send)
+        else:
+            await _build_unconfirmed_response(self._context)(scope, receive_again, send)
+
+    async def _answer_request(self, scope: Scope, receive: Receive, send: Send) -> None:
+        request = Request(scope)
+        secret, session_id = _get_credentials(request)
         request.state.token = self._context.find_valid_token(secret)
 
         def is_signed_out() -> bool:
@@ -112,6 +151,16 @@ def _get_credentials(request: Request) -> tuple[str, SessionId | None]:
     if request.method in READ_METHODS or _CSRF_HEADER in request.headers:
         return SessionCookies.read_cookies(request.cookies).decrypt_session()
     return "", None
+
+
+def _build_unconfirmed_response(context: NodeContext) -> Response:
+    body = {"detail": "the node cannot confirm its configuration with a majority of nodes"}
+    # There may be no node that can answer `status`.
+    if problem := context.check_history():
+        body["detail"] += f": it {problem}"
+    # With Refresh, a browser that asked for a page loads it again.
+    headers = {"Retry-After": "1", "Refresh": "3"}
+    return JSONResponse(body, status.HTTP_503_SERVICE_UNAVAILABLE, headers)
 
 
 def _build_refusal(request: Request, context: NodeContext) -> Response:
