@@ -88,3 +88,18 @@ def test_saturated_node_holds_a_write_until_a_worker_answers_or_is_overdue():
 
     with mock.patch("rokstad.ownership.write_pacing.time", SimpleNamespace(monotonic=lambda: 1.0)):
         asyncio.run(run_test())
+
+
+def test_deferred_input_starts_no_round_and_keeps_its_order():
+    scheduler, applied, rounds = RoundScheduler(), [], []
+
+    async def queue_inputs():
+        await asyncio.sleep(0.01)
+        scheduler.defer_input(partial(applied.append, "routine"))
+        await asyncio.sleep(0.01)
+        scheduler.queue_input(partial(applied.append, "urgent"))
+        await asyncio.sleep(0.01)
+
+    finish_round = lambda: rounds.append(applied.copy())  # noqa: E731
+    asyncio.run(run_until_first_result(scheduler.run(finish_round), queue_inputs()))
+    assert rounds == [[], ["routine", "urgent"]]

@@ -1,6 +1,5 @@
 """Follows a node's TLS files, and tells the administrator which keys the node has in use."""
 
-import asyncio
 import hashlib
 import time
 from datetime import UTC, datetime, timedelta
@@ -12,6 +11,7 @@ from rokstad.context.node_context import NodeContext
 from rokstad.net.calls import Call
 from rokstad.net.identities import get_expiry_time
 from rokstad.net.transport import PeerKind
+from rokstad.processes import wait_for_period
 
 _CHECK_SECONDS = 2.0
 _EXPIRY_WARNING = timedelta(days=90)
@@ -52,7 +52,7 @@ class KeyService:
             if self._is_expiring() and time.monotonic() >= warning_deadline:
                 warning_deadline = time.monotonic() + _WARNING_INTERVAL_SECONDS
                 _logger.error("certificate_expiring", expires_at=self.expiry_time.isoformat())
-            await asyncio.sleep(_CHECK_SECONDS)
+            await wait_for_period(_CHECK_SECONDS)
 
     def _is_expiring(self) -> bool:
         return self.expiry_time - datetime.now(UTC) < _EXPIRY_WARNING

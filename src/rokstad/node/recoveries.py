@@ -10,6 +10,7 @@ from rokstad.configuration.register import Author
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.owned import ServedLinks
 from rokstad.errors import RokstadError
+from rokstad.processes import wait_for_period
 from rokstad.series.recoveries import Recovery, apply_recoveries
 
 _CHECK_INTERVAL_SECONDS = 0.5
@@ -32,7 +33,7 @@ class RecoveryService:
         """Work until cancelled."""
         recoveries: list[Recovery] = []
         while True:
-            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+            await wait_for_period(_CHECK_INTERVAL_SECONDS)
             if not (recoveries := recoveries or await self._find_recoveries()):
                 continue
             author = Author(self._context.name, int(time.time()), _REASON)

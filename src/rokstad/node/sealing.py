@@ -12,6 +12,7 @@ from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.owned import ServedLink, ServedLinks
 from rokstad.errors import RokstadError, UnavailableError
 from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.processes import wait_for_period
 from rokstad.series.seal_log import extend_seal_log
 from rokstad.series.seals import compute_seals
 from rokstad.storage.summary import SEALED_GENERATION_KEY
@@ -36,7 +37,7 @@ class SealService:
     async def run(self) -> None:
         """Work until cancelled."""
         while True:
-            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+            await wait_for_period(_CHECK_INTERVAL_SECONDS)
             due = list(filter(self._is_due, self._served.links.values()))
             results = await asyncio.gather(*map(self._prepare_seals, due))
             if not (seals := [seal for result in results for seal in result]):

@@ -29,8 +29,9 @@ from rokstad.ownership.worker_processes import (
     count_available_cores,
 )
 from rokstad.ownership.write_pacing import WritePacer
+from rokstad.processes import compute_period_delay
 from rokstad.protocol.records import Record
-from rokstad.replication.frames import is_bulk_frame
+from rokstad.replication.frames import is_bulk_frame, is_routine_frame
 from rokstad.replication.messages import CHANNEL
 from rokstad.replication.timers import TIMER_INTERVAL_SECONDS
 from rokstad.storage.identities import IdentityMap
@@ -167,8 +168,9 @@ class DataPlaneService:
         """One step of the clock is queued at a time, so a backlog slows retries and timeouts."""
         self._plane.advance_time(time.monotonic())
         self._pacer.sample_load()
-        due_time = time.monotonic() + TIMER_INTERVAL_SECONDS
-        asyncio.get_running_loop().call_later(TIMER_INTERVAL_SECONDS, self._handle_timer, due_time)
+        delay_seconds = compute_period_delay(TIMER_INTERVAL_SECONDS)
+        due_time = time.monotonic() + delay_seconds
+        asyncio.get_running_loop().call_later(delay_seconds, self._handle_timer, due_time)
 
     def _handle_timer(self, due_time: float) -> None:
         self.load.record_probe(max(time.monotonic() - due_time, 0.0))
@@ -191,7 +193,9 @@ class DataPlaneService:
             self._rounds.queue_input(partial(self._plane.receive_gateway_frame, peer, frame))
             return
         apply_frame = partial(self._plane.receive_node_frame, peer, frame)
-        if not is_bulk_frame(frame):
+        if is_routine_frame(frame):
+            self._rounds.defer_input(apply_frame)
+        elif not is_bulk_frame(frame):
             self._rounds.queue_input(apply_frame)
         elif not self._rounds.queue_bulk_frame(apply_frame, len(frame)):
             self.counters["dropped_frames"] += 1

@@ -18,7 +18,7 @@ from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.edge_intake import EdgeIntake
 from rokstad.ownership.edge_messages import NODE_CHANNEL, SpoolStatus
 from rokstad.ownership.events import LinkEvent, OwnedLink, RecordsCommitted
-from rokstad.processes import wait_for_event
+from rokstad.processes import wait_for_event, wait_for_period
 from rokstad.protocol.link import LinkConfig, RadioBudget
 from rokstad.protocol.records import Record
 from rokstad.storage.coverage import MIN_SECOND
@@ -137,7 +137,7 @@ class EdgeService:
 
     async def _record_returns(self) -> None:
         while True:
-            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+            await wait_for_period(_CHECK_INTERVAL_SECONDS)
             oldest_time = time.monotonic() - _CHECK_INTERVAL_SECONDS
             for name, edge in self.register.edges.items():
                 reports = filter(None, map(self.intake.get_subscription, edge.links))

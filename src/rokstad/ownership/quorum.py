@@ -111,7 +111,8 @@ class QuorumWriter:
         """Ask every replica to confirm the epoch, and return the heartbeat's sequence number."""
         self._heartbeat_sequence += 1
         self._heartbeat_times = dict.fromkeys(self._peers, self._clock.now)
-        self._context.broadcast_message(self._create_heartbeat(), may_wait=may_wait)
+        heartbeat = self._create_heartbeat(may_wait=may_wait)
+        self._context.broadcast_message(heartbeat, may_wait=may_wait)
         return self._heartbeat_sequence
 
     def resend_lost_heartbeats(self) -> None:
@@ -181,9 +182,13 @@ class QuorumWriter:
             write.voters.clear()
         self._resend_writes([(each, node) for each in self._pending for node in self._peers])
 
-    def _create_heartbeat(self) -> messages.Heartbeat:
+    def _create_heartbeat(self, *, may_wait: bool = False) -> messages.Heartbeat:
         return messages.Heartbeat(
-            self._epoch, self.round_number, self._heartbeat_sequence, self.committed_sequence
+            self._epoch,
+            self.round_number,
+            self._heartbeat_sequence,
+            self.committed_sequence,
+            may_wait,
         )
 
     def _list_lost_writes(self) -> list[tuple[int, str]]:

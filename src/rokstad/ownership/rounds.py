@@ -53,6 +53,12 @@ class RoundScheduler:
         self._inputs.append(apply_input)
         self.request_round()
 
+    def defer_input(self, apply_input: Input) -> None:
+        """Queue an input for the next round that another causes, which finds the caches warm."""
+        self._inputs.append(apply_input)
+        if len(self._inputs) > _MAX_DEFERRED_INPUTS:
+            self.request_round()
+
     def queue_bulk_frame(self, apply_frame: Input, byte_count: int) -> bool:
         """Queue an input behind all others. Return False if it is dropped instead."""
         if self._bulk_bytes >= _MAX_BULK_BYTES:

@@ -86,6 +86,8 @@ class Heartbeat(OwnerRequest, frozen=True, tag=4):
     """Confirm the epoch. `committed_sequence` reveals writes that the replica has missed."""
 
     committed_sequence: int
+    # Whether the vote may wait for those of the same frame's writes.
+    may_wait: bool = False
 
 
 class Vote(_Message, frozen=True):

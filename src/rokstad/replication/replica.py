@@ -160,7 +160,12 @@ class Replica:
         else:
             # A higher epoch has superseded the claim while it waited for the disk.
             vote = messages.Refusal(self.promise.epoch)
-        self._context.send_message(owner, vote)
+        if type(request) is messages.Write and request.may_wait:
+            self._context.defer_message(owner, vote, 0.0)
+        elif type(request) is messages.Heartbeat and request.may_wait:
+            self._context.defer_message(owner, vote, BATCH_DELAY_SECONDS)
+        else:
+            self._context.send_message(owner, vote)
 
     def _renew_token(self) -> None:
         self._token = self._context.runtime.rng.getrandbits(63)

@@ -115,15 +115,22 @@ class LinkContext:
     def send_message(self, node: str, message: NodeMessage) -> None:
         self.runtime.send_message(node, self.link, message, self.fingerprint)
 
+    def defer_message(self, node: str, message: NodeMessage, delay_seconds: float) -> None:
+        """Send a routine message within `delay_seconds`, in a frame that it can share."""
+        runtime = self.runtime
+        if node == runtime.name:
+            runtime.loopback.append((self.link, self.fingerprint, message))
+        else:
+            deadline = runtime.clock.now + delay_seconds
+            runtime.outbox.defer_message(node, self.link, message, self.fingerprint, deadline)
+
     def broadcast_message(self, message: NodeMessage, *, may_wait: bool = False) -> None:
         """Send `message` to every replica, including a local one.
 
         With `may_wait`, it waits up to `BATCH_DELAY_SECONDS` for others that can share its frame.
         """
-        runtime, fingerprint = self.runtime, self.fingerprint
-        deadline = runtime.clock.now + BATCH_DELAY_SECONDS
         for node in self.replica_set.nodes:
-            if may_wait and node != runtime.name:
-                runtime.outbox.defer_message(node, self.link, message, fingerprint, deadline)
+            if may_wait:
+                self.defer_message(node, message, BATCH_DELAY_SECONDS)
             else:
-                runtime.send_message(node, self.link, message, fingerprint)
+                self.send_message(node, message)

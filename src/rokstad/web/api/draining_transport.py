@@ -11,6 +11,7 @@ from typing import Any
 
 import structlog
 
+from rokstad.processes import compute_period_delay
 from rokstad.web.api import limits
 
 _POLL_INTERVAL_SECONDS = 0.2
@@ -76,7 +77,7 @@ class DrainingTransport:
         """Until all data is sent, abort if the client accepts none for `SEND_TIMEOUT_SECONDS`."""
         self._queued_bytes = None
         if self._timer is None and not self._is_disconnected:
-            self._timer = self._loop.call_later(_POLL_INTERVAL_SECONDS, self._check_progress)
+            self._schedule_check()
 
     def set_paused(self, *, is_paused: bool) -> None:
         """Call this when the transport pauses or resumes its protocol's writing."""
@@ -93,6 +94,10 @@ class DrainingTransport:
         self._on_drained()
         self._transport.close()
 
+    def _schedule_check(self) -> None:
+        delay_seconds = compute_period_delay(_POLL_INTERVAL_SECONDS)
+        self._timer = self._loop.call_later(delay_seconds, self._check_progress)
+
     def _check_progress(self) -> None:
         self._timer = None
         previous_bytes, self._queued_bytes = self._queued_bytes, self._count_queued_bytes()
@@ -106,7 +111,7 @@ class DrainingTransport:
             _logger.warning("response_aborted", reason="the client accepts no data")
             self._transport.abort()
         else:
-            self._timer = self._loop.call_later(_POLL_INTERVAL_SECONDS, self._check_progress)
+            self._schedule_check()
 
     def _count_queued_bytes(self) -> int:
         """Return the bytes that the client has not acknowledged, or 0 if the kernel cannot tell."""
