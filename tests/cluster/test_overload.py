@@ -2,7 +2,7 @@
 
 from collections import Counter
 from contextlib import contextmanager
-from itertools import product
+from itertools import cycle, product
 
 import pytest
 
@@ -131,6 +131,24 @@ def test_busy_member_of_a_bare_majority_stalls_no_link():
         assert node.busy_seconds > 0.5 * 20
         cluster.kill_nodes("DE")
         cluster.run_for(70)
+        second = cluster.site.fields[LINK].second
+        ends = [get_newest_second(cluster.get_owned_link(link).summary) for link in cluster.links]
+        assert second - min(ends) < 20
+        node.cpu_costs = None
+
+
+def test_owner_without_the_cpu_for_its_links_sheds_them():
+    with run_cluster(link_count=LINK_COUNT, sensor_count=20, sample_count=300) as cluster:
+        cluster.clients.is_enabled = False
+        cluster.coordinator.owners.update(zip(cluster.links, cycle("ABCDE")))
+        cluster.run_for(100)
+        node = cluster.nodes["C"]
+        node.cpu_costs = scale_costs(5)
+        cluster.run_for(20)
+        assert 0.8 * 20 < node.busy_seconds < 0.9 * 20
+        assert Counter(cluster.coordinator.owners.values())["C"] == LINK_COUNT // 5
+        cluster.kill_nodes("DE")
+        cluster.run_for(120)
         second = cluster.site.fields[LINK].second
         ends = [get_newest_second(cluster.get_owned_link(link).summary) for link in cluster.links]
         assert second - min(ends) < 20

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 from rokstad.configuration.model import Configuration, Freshness
 from rokstad.ownership.events import Event, ReplicaStatus, ResignationRequested
+from rokstad.ownership.load_shedding import LoadShedder
 from rokstad.ownership.owner import Owner
 from rokstad.ownership.runtime import NodeRuntime, ShardContext
 from rokstad.ownership.shard import Shard
@@ -60,6 +61,7 @@ class DataPlane:
         # By link: its sensors in the last configuration, and their identities.
         self._identity_cache: dict[str, tuple[Sequence[SensorInfo], Identities]] = {}
         self._transfers = TransferScheduler()
+        self._shedder = LoadShedder(runtime.name, runtime.rng)
         self._side_information = SideInformation(runtime, configuration)
         self.apply_configuration(configuration, {}, Freshness.UNCHECKED)
 
@@ -111,6 +113,7 @@ class DataPlane:
         runtime.nodes, runtime.abandoned_nodes = configuration.nodes, configuration.abandoned_nodes
         self._placements = configuration.placements
         self._side_information.apply_configuration(configuration, dict(owners))
+        self._shedder.set_owners(owners)
         # The data of a link that is not configured stays on disk: the configuration may be old.
         for link in [link for link in self._shards if link not in self._placements]:
             self._shards.pop(link).release_roles()
@@ -147,6 +150,8 @@ class DataPlane:
         self._runtime.advance_time(now)
         self._runtime.workers.advance_time()
         self._transfers.advance_time()
+        for link in self._shedder.record_step(now, self._runtime.workers.get_delay()):
+            self._runtime.events.append(ResignationRequested(link, "overloaded"))
         includes_idle = self._idle_timer.poll_expiry()
         self._side_information.advance_time(includes_idle=includes_idle)
         links = list(self._shards if includes_idle else self._active_links)

@@ -220,7 +220,8 @@ class DataPlaneService:
                 self._change_committer.report_change(event)
             elif isinstance(event, events.ResignationRequested):
                 _logger.warning("ownership_resigned", link=event.link, reason=event.reason)
-                self._context.resigned_links.add(event.link)
+                context, is_shed = self._context, event.reason == "overloaded"
+                (context.shed_links if is_shed else context.resigned_links).add(event.link)
             elif isinstance(event, events.CollectorFailed):
                 self.failures.record_failure(event.link, event.failure)
             else:

@@ -15,7 +15,9 @@ from rokstad.replication.progress import RepairBacklog
 from rokstad.series.branches import BranchRecorder
 from rokstad.series.view import SeriesView
 
-ResignationReason = Literal["no_quorum", "local_replica_behind", "gateway_unreachable"]
+ResignationReason = Literal[
+    "no_quorum", "local_replica_behind", "gateway_unreachable", "overloaded"
+]
 
 
 @dataclass(eq=False, slots=True)
