@@ -34,6 +34,7 @@ class Node:
             placements=dict.fromkeys("xy", ReplicaSet(("live",))),
             generation=1,
             register_revision=0,
+            restore_revision=0,
             incarnation=Incarnation(),
             max_age=60,
             documents={},
