@@ -63,8 +63,10 @@ class StreamPositions:
             is_selected[self._offsets[link] :][link_addresses] = True
         is_selected[suspended_indices] = False
         self._is_selected_origin = is_selected.copy()
-        for sensor_id in self._chains:
-            self._is_selected_origin[self._get_index(catalog.chains[sensor_id][0])] = True
+        self._chain_origins = np.array(
+            [self._get_index(catalog.chains[sensor_id][0]) for sensor_id in self._chains], np.int64
+        )
+        self._is_selected_origin[self._chain_origins] = True
         self._named_indices = {
             sensor.sensor_id: self._get_index(sensor)
             for link in links
@@ -139,8 +141,9 @@ class StreamPositions:
 
     def build_cursor(self) -> Cursor:
         """Return the positions by sensor."""
-        selected_seconds = self._seconds[self._current_indices]
-        seconds = np.where(self._is_selected_origin, selected_seconds, self._unselected_seconds)
+        # Only the origins of sensors with several installations can be read at another index.
+        seconds = np.where(self._is_selected_origin, self._seconds, self._unselected_seconds)
+        seconds[self._chain_origins] = self._seconds[self._current_indices[self._chain_origins]]
         links, counts = self._unselected_links.copy(), self._completed_counts
         origin_seconds, origin_counts = seconds[self._origin_indices], counts[self._origin_indices]
         for link, part in self._origin_slices.items():
@@ -151,9 +154,12 @@ class StreamPositions:
             for sensor_id, index in self._named_indices.items()
         }
         header = self._selection, self._start, self._catalog.generation
-        request_second = self._request_second if LATEST in seconds else None
+        if self._request_second is not None and LATEST not in seconds:
+            self._request_second = None
         revision = self._catalog.revision
-        return Cursor(*header, links, sensors, request_second=request_second, revision=revision)
+        return Cursor(
+            *header, links, sensors, request_second=self._request_second, revision=revision
+        )
 
     def _get_index(self, sensor: SensorInfo) -> int:
         return self._offsets[sensor.link] + sensor.address

@@ -12,6 +12,7 @@ lost. Those of one connection are in order, unless it was replaced between them.
 import asyncio
 import contextlib
 import enum
+import functools
 import itertools
 import ssl
 import time
@@ -69,6 +70,7 @@ def format_node_host(name: str) -> str:
     return f"{name}.{NODE_DOMAIN}"
 
 
+@functools.lru_cache(maxsize=4096)
 def get_peer_kind(peer: str) -> PeerKind:
     prefix, separator, _ = peer.partition("/")
     return PeerKind(prefix) if separator else PeerKind.NODE

@@ -25,6 +25,10 @@ from rokstad.storage.readdressing import readdress_link
 from rokstad.storage.summary import HORIZON_KEY, encode_horizon
 
 _PASS_INTERVAL_SECONDS = 5.0
+# A pass examines every stored link, and finds a new hour in few. So an idle one is repeated after
+# this long for each link, up to the maximum.
+_IDLE_SECONDS_PER_LINK = 0.4
+_MAX_IDLE_SECONDS = 30.0
 
 _logger = structlog.get_logger()
 
@@ -65,6 +69,10 @@ class MaintenanceService:
             # A backlog of short compactions takes at most half of a core.
             delay = loop.time() - start_time if has_worked else _PASS_INTERVAL_SECONDS
             await asyncio.sleep(min(delay, _PASS_INTERVAL_SECONDS))
+            idle_seconds = min(_IDLE_SECONDS_PER_LINK * len(statuses), _MAX_IDLE_SECONDS)
+            while not has_worked and loop.time() < start_time + idle_seconds:
+                await self._readdress_links(executor)
+                await asyncio.sleep(_PASS_INTERVAL_SECONDS)
 
     async def _readdress_links(self, executor: ThreadPoolExecutor) -> None:
         """Separate the records whose addresses the configuration assigns differently."""

@@ -18,6 +18,7 @@ from rokstad.series.seals import compute_seals
 from rokstad.storage.summary import SEALED_GENERATION_KEY
 
 _CHECK_INTERVAL_SECONDS = 0.2
+_IDLE_INTERVAL_SECONDS = 1.0
 _RETRY_DELAY_SECONDS = 2.0
 _CONFIRMATION_TIMEOUT_SECONDS = 3.0
 # The reason in the log of an installation whose end or start a seal has increased.
@@ -37,7 +38,8 @@ class SealService:
     async def run(self) -> None:
         """Work until cancelled."""
         while True:
-            await wait_for_period(_CHECK_INTERVAL_SECONDS)
+            is_pending = any(each.source.unsealed for each in self._served.links.values())
+            await wait_for_period(_CHECK_INTERVAL_SECONDS if is_pending else _IDLE_INTERVAL_SECONDS)
             due = list(filter(self._is_due, self._served.links.values()))
             results = await asyncio.gather(*map(self._prepare_seals, due))
             if not (seals := [seal for result in results for seal in result]):

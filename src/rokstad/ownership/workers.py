@@ -116,10 +116,8 @@ class Worker:
 
     def get_delay(self) -> float:
         """Return the age, in seconds, of the oldest request for whose result a caller waits."""
-        now = self._clock.now
-        return now - min(
-            (each.submit_time for each in self._pending if each.on_result), default=now
-        )
+        times = [each.submit_time for each in self._pending if each.on_result]
+        return self._clock.now - min(times) if times else 0.0
 
     def submit_request(
         self,
@@ -197,7 +195,7 @@ class WorkerPool:
 
     def get_delay(self) -> float:
         """Return the largest `Worker.get_delay` of the shared workers."""
-        return max((each.get_delay() for each in self._list_shared_workers()), default=0.0)
+        return max(map(Worker.get_delay, self._list_shared_workers()), default=0.0)
 
     def choose_worker(self, *, is_exclusive: bool) -> Worker:
         """Return the worker for a new predictor and its collectors."""

@@ -75,7 +75,7 @@ class RequestWindow:
             self._finish_request(queue, reply.request_id, reply)
 
     def advance_time(self) -> None:
-        for peer, queue in list(self._queues.items()):
+        for peer, queue in [each for each in self._queues.items() if each[1].outstanding]:
             for request_id, request in list(queue.outstanding.items()):
                 if not self._probes.has_processed(peer, request.sent_time):
                     break

@@ -5,10 +5,11 @@ import time
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.latest import LatestSamples
+from rokstad.delivery.messages import LinkDelta, LinkPoll
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.ownership.data_plane_service import DataPlaneService
@@ -21,9 +22,12 @@ from rokstad.ownership.events import (
     SensorsEdited,
 )
 from rokstad.processes import wait_for_event
+from rokstad.series.stored import SpanPlan
 
 # How long a query waits for a silent sensor to report its first sample, in units of max_age.
 _SILENCE_FACTOR = 10
+# The polls that one commit has woken are planned within this time.
+_SHARED_PLAN_SECONDS = 0.2
 
 
 class DriftVerdicts(Protocol):
@@ -33,6 +37,13 @@ class DriftVerdicts(Protocol):
     def drifting_since(self) -> Mapping[int, int]: ...
 
     def get_score(self, address: int) -> float | None: ...
+
+
+class _SharedPlan(NamedTuple):
+    inputs: tuple[int, bool, LinkPoll]
+    deadline: float
+    delta: LinkDelta
+    row_count: int
 
 
 @dataclass
@@ -47,6 +58,7 @@ class ServedLink:
     drift: DriftVerdicts | None = None
     # The monotonic nanoseconds of the last change that can affect a stream.
     version: int = field(default_factory=time.monotonic_ns)
+    _shared_plan: _SharedPlan | None = None
     _sampled_second: int | None = None
     _sampled_at: float = field(default_factory=time.monotonic)
 
@@ -54,6 +66,24 @@ class ServedLink:
     def has_read_quorum(self) -> bool:
         """Whether the summary is known to have everything that was acknowledged until recently."""
         return self.owned.has_read_quorum and self.has_quorum
+
+    def plan_poll(self, poll: LinkPoll, max_rows: int) -> tuple[LinkDelta, list[SpanPlan], int]:
+        """Like `LinkSource.plan_poll`. The streams that keep up share one complete answer."""
+        now, shared = time.monotonic(), self._shared_plan
+        inputs = self.version, self.has_read_quorum, poll
+        if (
+            shared
+            and now < shared.deadline
+            and shared.inputs == inputs
+            and shared.row_count < max_rows
+        ):
+            shared.delta.link_second = self.estimate_second()
+            return shared.delta, [], shared.row_count
+        delta, plans, row_count = self.source.plan_poll(poll, max_rows, has_read_quorum=inputs[1])
+        delta.link_second, delta.version = self.estimate_second(), self.version
+        if not (plans or delta.has_more):
+            self._shared_plan = _SharedPlan(inputs, now + _SHARED_PLAN_SECONDS, delta, row_count)
+        return delta, plans, row_count
 
     def sample_idle_seconds(self) -> float:
         """Return the time since a call first saw the current link time."""

@@ -28,6 +28,10 @@ _POLL_WAIT_SECONDS = 1.5
 _POLL_TIMEOUT_SECONDS = 4.0
 # The owners and then the replicas can time out before the client leaves a silent stream.
 _RESOLUTION_TIMEOUT_SECONDS = 1.5
+# A batch's cursor costs more with each position, so a wide stream waits longer for its last owner.
+# An urgent commit somewhere in a fleet would otherwise start a second batch in most seconds.
+_COALESCING_SECONDS_PER_POSITION = 1e-5
+_MAX_COALESCING_SECONDS = 0.5
 
 
 @dataclass(frozen=True)
@@ -109,6 +113,10 @@ class OwnerPoller:
         self._stream = stream
         # Each batch has a cursor, which must not cost more than its rows.
         self._batch_rows = max(_BATCH_ROWS, stream.count_positions())
+        self._coalescing_seconds = min(
+            calls.COALESCING_SECONDS + _COALESCING_SECONDS_PER_POSITION * stream.count_positions(),
+            _MAX_COALESCING_SECONDS,
+        )
         self._polls: dict[str, _Poll] = {}
 
     def close(self) -> None:
@@ -136,7 +144,7 @@ class OwnerPoller:
                 tasks, timeout=deadline - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
             )
             if done and pending and not has_backlog:
-                await asyncio.wait(pending, timeout=calls.COALESCING_SECONDS)
+                await asyncio.wait(pending, timeout=self._coalescing_seconds)
         return self._collect_replies()
 
     def _send_polls(self, max_rows: int, *, is_due: bool) -> None:

@@ -95,11 +95,8 @@ class ReadHandlers:
             served = self._served.links[link]
             if not served.source.accepts_poll(request.links[link], self._context.configuration):
                 continue
-            deltas[link], plans, row_count = served.source.plan_poll(
-                request.links[link], remaining_rows, has_read_quorum=served.has_read_quorum
-            )
-            delta = deltas[link]
-            delta.link_second, delta.version = served.estimate_second(), served.version
+            delta, plans, row_count = served.plan_poll(request.links[link], remaining_rows)
+            deltas[link] = delta
             remaining_rows -= row_count
             if plans:
                 reads[link] = plans

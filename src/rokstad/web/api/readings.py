@@ -161,6 +161,9 @@ async def _answer_query(
         headers["Content-Disposition"] = f'attachment; filename="readings.{parameters.format}"'
     batches = delivery.execute_query(plan, is_packed=is_packed)
     chunks = _encode_result(workers, batches, encoder, row_count)
+    if plan.short_read and plan.short_read.spans and row_count <= MAX_INLINE_ROWS:
+        content = b"".join([chunk async for chunk in chunks])
+        return Response(content, headers=headers, media_type=encoder.media_type)
     return ChunkedResponse(prefetch_chunks(chunks, prefetch_bytes), encoder.media_type, headers)
 
 
