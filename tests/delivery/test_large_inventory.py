@@ -9,7 +9,7 @@ from rokstad.delivery import selection
 from rokstad.delivery.selection import Catalog, Selection, group_addresses
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, group_by_link
-from rokstad.protocol.sensor_columns import SensorColumns
+from rokstad.protocol.sensor_columns import SensorColumns, count_in_service
 
 # In result order.
 SENSORS = [
@@ -71,3 +71,12 @@ def test_selection_is_in_result_order(
     }
     with pytest.raises(InvalidInputError, match="'unknown'"):
         catalog.get_sort_key("unknown")
+
+
+def test_columns_count_the_sensors_in_service_by_dam():
+    bounds = [{}, {}, {"valid_from": 11}, {"valid_until": 10}, {"valid_from": 10}, {}]
+    sensors = [
+        SensorInfo(f"s{address}", dam, "link", "strain", address=address, **fields)
+        for address, (dam, fields) in enumerate(zip("aabcda", bounds, strict=True))
+    ]
+    assert dict(count_in_service(SensorColumns(sensors), 10)) == {"a": 3, "b": 0, "c": 0, "d": 1}

@@ -2,7 +2,6 @@
 
 import math
 import time
-from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import fields
 
@@ -19,6 +18,7 @@ from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_to_datetime
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, is_in_service
+from rokstad.protocol.sensor_columns import count_in_service
 from rokstad.protocol.validity import find_invalid_values
 from rokstad.series.register import get_installed_range, has_start
 from rokstad.series.stored import GapReport
@@ -311,11 +311,10 @@ def _build_link_view(
     reports: Mapping[str, NodeReport],
     dams: Collection[str],
 ) -> views.LinkView:
-    placement, counts = configuration.placements.get(link), Counter[str]()
+    placement = configuration.placements.get(link)
     report = reports[owner].links.get(link) if owner and owner in reports else None
     second = report.link_second if report and report.link_second is not None else int(time.time())
-    for sensor in configuration.links[link]:
-        counts[sensor.dam] += is_in_service(sensor, second)
+    counts = count_in_service(configuration.links[link], second)
     visible_dams = sorted(dam for dam in counts if not dams or dam in dams)
     view = views.LinkView(
         link,

@@ -2,13 +2,14 @@
 
 import math
 from array import array
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from typing import overload
 
 from msgspec.structs import replace
 
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_in_service
 
 _NO_POSITION = (math.nan,) * 3
 
@@ -19,7 +20,14 @@ class SensorColumns(Sequence[SensorInfo]):
     Each access builds a new `SensorInfo`.
     """
 
-    __slots__ = ("_coordinates", "_id_offsets", "_ids", "_template_indices", "_templates")
+    __slots__ = (
+        "_coordinates",
+        "_id_offsets",
+        "_ids",
+        "_template_counts",
+        "_template_indices",
+        "_templates",
+    )
 
     def __init__(self, sensors: Sequence[SensorInfo]) -> None:
         sensor_ids = [sensor.sensor_id for sensor in sensors]
@@ -35,6 +43,7 @@ class SensorColumns(Sequence[SensorInfo]):
             "I", [indices.setdefault(template, len(indices)) for template in templates]
         )
         self._templates = tuple(indices)
+        self._template_counts = array("I", Counter(self._template_indices).values())
 
     def __len__(self) -> int:
         return len(self._template_indices)
@@ -57,6 +66,10 @@ class SensorColumns(Sequence[SensorInfo]):
             return self._get_columns() == other._get_columns()
         return tuple(self) == other if isinstance(other, tuple) else NotImplemented
 
+    def list_templates(self) -> list[tuple[SensorInfo, int]]:
+        """Return the distinct sensors without id, position and address, and the number of each."""
+        return list(zip(self._templates, self._template_counts, strict=True))
+
     def _get_columns(self) -> tuple[object, ...]:
         coordinates = self._coordinates.tobytes()  # NaN would differ from itself.
         return self._ids, self._id_offsets, coordinates, self._template_indices, self._templates
@@ -69,3 +82,12 @@ class SensorColumns(Sequence[SensorInfo]):
             position=None if math.isnan(x) else (x, y, z),
             address=address,
         )
+
+
+def count_in_service(sensors: Sequence[SensorInfo], second: int) -> Counter[str]:
+    """Return the number of `sensors` that are in service at `second`, for each of their dams."""
+    columns = sensors if isinstance(sensors, SensorColumns) else SensorColumns(sensors)
+    counts = Counter[str]()
+    for sensor, count in columns.list_templates():
+        counts[sensor.dam] += count * is_in_service(sensor, second)
+    return counts

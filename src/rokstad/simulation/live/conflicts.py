@@ -16,7 +16,7 @@ import pyarrow.compute as pc
 
 from rokstad.client import Client
 from rokstad.delivery.times import convert_to_datetime
-from rokstad.delivery.views import SensorList
+from rokstad.delivery.views import SensorList, SensorView
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.formats.scenario import Scenario
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
@@ -66,10 +66,17 @@ def _find_conflicts(
     links, deadline = list(configs), time.monotonic() + _TIMEOUT_SECONDS
     for index in range(0, len(links), _LINKS_PER_REQUEST):
         batch = links[index : index + _LINKS_PER_REQUEST]
-        series_starts = _fetch_series_starts(client, batch, deadline)
+        rows = _fetch_sensors(client, batch, deadline)
+        series_starts = {
+            row.sensor_id: int(row.series_start.timestamp()) for row in rows if row.series_start
+        }
+        # A query per link would take minutes for a fleet at a distance.
+        used_ids = {row.sensor_id for row in rows if row.series_start or row.age is not None}
         for link in batch:
             config = configs[link]
             sensor_ids = sorted({sensor.sensor_id for sensor in config.sensors})
+            if used_ids.isdisjoint(sensor_ids):
+                continue
             if any(
                 not _may_be_horizon(client, link, series_start, retention_days)
                 for series_start in _list_later_series_starts(config, series_starts, start)
@@ -83,8 +90,8 @@ def _find_conflicts(
                 yield link
 
 
-def _fetch_series_starts(client: Client, links: Sequence[str], deadline: float) -> dict[str, int]:
-    """Return the first second by sensor id. Wait for the owners until the monotonic `deadline`."""
+def _fetch_sensors(client: Client, links: Sequence[str], deadline: float) -> list[SensorView]:
+    """Return the sensors of `links`. Wait for the owners until the monotonic `deadline`."""
     while True:
         response = client.send_request("GET", "/api/v1/sensors", {"link": links})
         body = msgspec.json.decode(response.content, type=SensorList)
@@ -93,9 +100,7 @@ def _fetch_series_starts(client: Client, links: Sequence[str], deadline: float) 
         time.sleep(_POLL_SECONDS)
     if body.unavailable_links:
         raise UnavailableError(f"link {body.unavailable_links[0]!r} has no owner")
-    return {
-        row.sensor_id: int(row.series_start.timestamp()) for row in body.sensors if row.series_start
-    }
+    return body.sensors
 
 
 def _list_later_series_starts(
