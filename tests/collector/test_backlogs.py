@@ -52,6 +52,12 @@ def test_weak_sensors_do_not_delay_the_healthy_ones_of_a_full_link():
     assert len(weak_addresses) >= 25 and max(weak_addresses) < 30
 
 
+def test_weak_sensors_do_not_pass_for_absent():
+    events = [WeakPath(LINK, 300, 9999, tuple(f"s{index}" for index in range(10)), 0.7)]
+    run = LinkRun(create_values(60, 2000), events=events)
+    assert np.percentile(list_newest_ages(run, range(900, 2000, 10))[:, :10], 99) <= 240
+
+
 def test_chance_losses_of_a_young_link_mark_no_path_as_weak():
     run = LinkRun(create_values(300, 400), radio=RadioSettings(loss=0.05))
     for second in (120, 240, 400):

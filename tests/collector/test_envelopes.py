@@ -47,6 +47,13 @@ def test_spikes_and_single_noisy_sensors_cost_no_envelope():
     assert not LinkRun(values).run_until(1500).counters["envelope_packets"]
 
 
+def test_a_storm_is_no_shaking():
+    values = create_values(80, 1000)
+    levels = values.mean(axis=0)
+    values = levels + (values - levels) * np.interp(range(1000), [400, 500], [1, 5])[:, None]
+    assert not LinkRun(values).run_until(1000).counters["envelope_packets"]
+
+
 def test_an_outage_is_followed_by_one_round_also_across_a_failover():
     run = LinkRun(create_values(60, 2000), radio=RADIO, events=OUTAGE).run_until(1270)
     assert len(list_covered_addresses(run, 300, 1200)) == 60 and (run.ages[900] < 0).all()

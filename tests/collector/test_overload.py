@@ -21,12 +21,17 @@ from tests.support.link import LINK, LinkRun, create_values
 )
 def test_backlog_is_not_dearer_and_drains(sensor_count, budget, options):
     values, events = create_values(sensor_count, 1500), [RadioOutage(LINK, 400, 200)]
-    run, unconstrained = (
-        LinkRun(values, radio=RadioSettings(each, **options), events=events).run_to_completion()
-        for each in (budget, 4 * budget)
-    )
-    assert run.byte_counts.total() <= 1.1 * unconstrained.byte_counts.total()
-    assert np.median(run.ages[1300:1420]) <= np.median(unconstrained.ages[1300:1420]) + 10
+    # Two runs meet different bursts, which change their ratio of bytes by about 8%.
+    seeds = range(1, 5 if "burst_seconds" in options else 2)
+    byte_counts, ages = [], []
+    for radio in (RadioSettings(each, **options) for each in (budget, 4 * budget)):
+        runs = [
+            LinkRun(values, radio=radio, events=events, seed=seed).run_to_completion()
+            for seed in seeds
+        ]
+        byte_counts.append(sum(run.byte_counts.total() for run in runs))
+        ages.append(np.median([run.ages[1300:1420] for run in runs]))
+    assert byte_counts[0] <= 1.1 * byte_counts[1] and ages[0] <= ages[1] + 10
 
 
 @pytest.mark.parametrize("loss", [0.0, 0.1, 0.3])

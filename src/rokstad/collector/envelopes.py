@@ -69,11 +69,16 @@ class EnvelopePlanner:
         self._probe_second, self._probe_count, self._was_shaking = second, 0, False
         cell_seconds = airtime.get_cell(HEADER_BYTES + _MIN_BODY_BYTES) / MICROSECONDS
         self._probe_interval = max(cell_seconds / tuning.SHAKING_PROBE_SHARE, ROUGHNESS_SECONDS)
+        # Whether the link has not caught up since it last shook.
+        self._has_shaken = False
         # The least lag since the last round, or None until the first lag is known.
         self._least_lag: int | None = None
 
-    def order_envelopes(self, second: int, frontier: int, *, is_behind: bool) -> None:
-        """Start the round or the probes that are due, given the `frontier` of the blocks."""
+    def order_envelopes(self, second: int, frontier: int, block_lag: int) -> None:
+        """Start the round or the probes that are due, given the `frontier` of the blocks.
+
+        `block_lag` is for how long the oldest block that waits for airtime has been due.
+        """
         lag, length, detector = second - frontier, self._block_length, self.detector
         if not self._table.reachable_count:
             return
@@ -83,6 +88,8 @@ class EnvelopePlanner:
             if round_end > frontier:
                 self._start_round(round_end - 2 * length)
         self._least_lag = min(self._least_lag, lag)
+        self._has_shaken = detector.is_shaking or (self._has_shaken and block_lag > 0)
+        detector.is_disrupted = self._has_shaken or length // 4 < block_lag < length
         has_fallen_behind = lag - self._least_lag >= max(tuning.ENVELOPE_BLOCKS * length, lag // 5)
         if has_fallen_behind or (self._was_shaking and not detector.is_shaking):
             self._least_lag = lag
@@ -91,7 +98,11 @@ class EnvelopePlanner:
         if detector.is_shaking:
             count = (second - self._probe_second) // _SHAKING_PROBE_SECONDS
             self._order_probes(min(count, 2), second, list(detector.indicators))
-        elif is_behind and second - self._probe_second >= self._probe_interval:
+        elif block_lag <= length // 2:
+            return
+        elif self._has_shaken and second - self._probe_second >= ROUGHNESS_SECONDS:
+            self._order_probes(1, second, list(detector.indicators))
+        elif second - self._probe_second >= self._probe_interval:
             self._order_probes(1, second, range(len(self._sensors)))
 
     def order_envelope(self, address: int, required_end: int) -> None:
@@ -196,7 +207,9 @@ class EnvelopePlanner:
             return
         is_suspicious = self.detector.record_observation(address, report.end, report.roughness)
         if is_suspicious and is_single:
-            addresses = range(len(self._sensors))
+            addresses = (
+                [*self.detector.indicators] if self._has_shaken else range(len(self._sensors))
+            )
             self._order_probes(_CONFIRMATION_COUNT, report.end, addresses, report.end)
 
     def _exclude_invalid(self, address: int, extremes: Extremes) -> Range | None:

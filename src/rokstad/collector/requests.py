@@ -138,7 +138,9 @@ class RequestFinder:
         elif row.is_behind:
             self.envelopes.order_backlog(row)
         if self.envelopes.find_range(row, self.second):
-            yield self._create_request(Need.ENVELOPE, row, GrantKind.ENVELOPE)
+            # In the order of the blocks, so that each newest reading lasts for one round of them.
+            request = self._create_request(Need.ENVELOPE, row, GrantKind.ENVELOPE)
+            yield request._replace(boundary=self.grid.get_boundary(row.address, self.frontier))
         elif needs_newest:
             yield self._create_request(Need.NEWEST_READING, row, GrantKind.NEWEST_REPORT)
 
@@ -312,6 +314,9 @@ class RequestFinder:
             interval = min(tuning.CALL_BACKOFF * (self.second - since), length)
             # A sensor on a weak path needs several calls per answer.
             backoff = math.floor(interval / (1 + row.mean_misses))
+            if row.is_weak:
+                delay = tuning.CALL_BACKOFF * (self.second - since) / (1 + self.table.weak_misses)
+                backoff = min(backoff, math.floor(delay))
             if not self.table.reachable_count:
                 backoff = math.floor(min(interval, tuning.SILENCE_SECONDS / 3))
             ready_second = max(called_second, since - length) + backoff
@@ -341,5 +346,8 @@ class RequestFinder:
             need = Need.WEAK_PATH
         if ready is None:
             ready = min(row.answer_seconds.get(kind, -UNBOUNDED), self.second) if kind else 0
+            # Its empty standing grants put a weak sensor's rate in doubt most of the time.
+            is_routine = row.is_weak and row.rate.state is not RateState.UNKNOWN
+            ready += self.grid.block_length * (is_routine and kind == GrantKind.RATE_REPORT)
         boundary = self.grid.get_boundary(row.address, self.second + 1)
         return Request(need, ready, boundary, row.address, ready, kind=kind)

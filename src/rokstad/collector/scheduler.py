@@ -52,8 +52,8 @@ _INITIAL_SYNC_SECONDS = 12
 _SYNC_PERIOD_BLOCKS = 5
 # A beacon with fewer spare bytes than this may have no room for a command.
 _COMMAND_ROOM_BYTES = 16
-# The bytes that a block of a sweep takes besides its header: its grant and its trailer.
-_SWEEP_FRAMING_BYTES = 3
+# The usual size of a trailer.
+_TRAILER_BYTES = 1
 # Beyond their share, weak sensors get airtime while the gateway has this share of its duty credit.
 _SPARE_CREDIT_SHARE = 0.4
 # A retired sensor is called for as long as its flash may hold unacknowledged readings.
@@ -308,9 +308,7 @@ class Scheduler:
         if get_max_beacon_size(self._airtime, free_us, 1) < SYNC_BEACON_BYTES:
             return None
         self._update_frontier()
-        self._envelopes.order_envelopes(
-            self._second, self._frontier, is_behind=self._sweep.is_active
-        )
+        self._envelopes.order_envelopes(self._second, self._frontier, pacer.lag_seconds)
         self.is_leasing = self._should_lease()
         second_count = pacer.choose_frame_seconds(is_leased=self.is_leasing)
         if not self.table.reachable_count:
@@ -359,8 +357,9 @@ class Scheduler:
         self._max_call_share = min(max(share, tuning.MIN_SHARE), 1.0)
         if pacer.lag_seconds > BEACON_PERIOD_SECONDS:
             self._overflow_second = second
-        # One round of double blocks saves a packet per sensor, which drains such a lag.
-        if pacer.has_steady_lag(second) and self.estimate_load() <= tuning.MAX_LEASED_LOAD:
+        # One round of double blocks saves a packet per sensor, which drains a full link's lag.
+        is_full = tuning.USABLE_LOAD < self.estimate_load() <= tuning.MAX_LEASED_LOAD
+        if pacer.has_steady_lag(second) and is_full:
             self._sweep.grid_second = second + second_count
         self._update_sweep(frame)
         self._commit_frame(frame)
@@ -490,34 +489,28 @@ class Scheduler:
             return length
         used_share = self.estimate_load() if self.is_leasing else self._layout.alert_share
         room_us = round(max(1 - used_share, 0.1) * tuning.MAX_PACKET_SHARE * MICROSECONDS)
+        # A packet that needs a full duty credit would wait for as long as reports spend some.
+        room_us = min(room_us, row.duty.depth_us // 4)
         span = (self._airtime.get_capacity(room_us) - HEADER_BYTES) / max(row.body_size, 0.1)
         return min(int(span * length), get_max_block_seconds(length)) if span >= 1.5 else length
 
     def _update_sweep(self, frame: PlannedFrame) -> None:
         """Fit the length of a backlog's blocks to the throughput of `frame`."""
-        table, grants = self.table, frame.beacon.grants
-        packet_seconds = self._airtime.get_cell(HEADER_BYTES + _SWEEP_FRAMING_BYTES) / MICROSECONDS
-        packet_seconds /= 1 - table.get_miss_probability(frame.beacon.copy_count)
+        table, beacon, get_cell = self.table, frame.beacon, self._airtime.get_cell
+        success = 1 - table.get_miss_probability(beacon.copy_count)
+        packet_seconds = get_cell(HEADER_BYTES + _TRAILER_BYTES) / MICROSECONDS / success
         if self._sweep.is_active:
             new_grants = [
                 grant
-                for grant in grants
+                for grant in beacon.grants
                 if grant.terms.kind in FIRST_PACKET_MODES
                 and get_block_id(grant) not in table.rows[grant.address].blocks
             ]
-            last_period = max((each.delay for each in grants), default=0) // BEACON_PERIOD_SECONDS
-            envelope_us = sum(
-                self._airtime.get_cell(each.size)
-                for each in grants
-                if each.terms.kind == GrantKind.ENVELOPE
-            )
-            second_count: float = (last_period + 1) * BEACON_PERIOD_SECONDS
-            if new_grants:
-                second_count -= envelope_us / MICROSECONDS
-                self._sweep.record_frame(second_count, new_grants, packet_seconds)
+            self._sweep.record_frame(frame, new_grants, packet_seconds)
+        header_share = get_cell(HEADER_BYTES) / MICROSECONDS / self._grid.block_length
         self._sweep.follow_lag(
             self._second, self._pacer.lag_seconds, table.reachable_count, packet_seconds,
-            self._get_newest_interval(),
+            self._get_newest_interval(), max(self._load.usual - header_share, 0) / success,
             is_overloaded=self.estimate_load() > tuning.MAX_LEASED_LOAD,
         )  # fmt: skip
 

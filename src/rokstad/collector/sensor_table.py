@@ -174,6 +174,8 @@ class SensorTable:
         self._miss_count, self._miss_second, self._answer_count = 0, second, 0
         self._outliers: list[int] = []
         self._weak_count = 0
+        # The usual run of empty slots before a weak sensor answers.
+        self.weak_misses = 0.0
         # The sensors that became absent with the whole link, until it has recovered.
         self._silenced_rows: list[SensorRow] = []
 
@@ -251,7 +253,10 @@ class SensorTable:
             miss_count = min(miss_count, 2 * self._get_miss_limit(row, miss_probability))
         self._heard_count += not row.answer_count
         row.answer_count = min(row.answer_count + 1, _MEMORY_BLOCKS)
-        row.mean_misses += (miss_count - row.mean_misses) / (row.answer_count + 1)
+        # A weak sensor's answers are rare, and it must not pass for absent between them.
+        weight = 2 if row.is_weak and miss_count > row.mean_misses else row.answer_count + 1
+        row.mean_misses += (miss_count - row.mean_misses) / weight
+        self.weak_misses += row.is_weak * (miss_count - self.weak_misses) / _MEMORY_BLOCKS
         row.miss_count = self._miss_count = 0
         row.has_heard_session |= slot.copy_count > 0
         rows, self._answer_count = [row], self._answer_count + 1

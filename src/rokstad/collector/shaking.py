@@ -7,8 +7,12 @@ from collections import deque
 
 from rokstad.protocol.envelopes import ROUGHNESS_SECONDS
 
-# A sensor is rough from this excess over its usual roughness, and calm below the second.
-_ROUGH_EXCESS, _CALM_EXCESS = 5, 3
+# A sensor is rough from this excess over its usual roughness, which a storm does not reach.
+_ROUGH_EXCESS = 8
+# This excess suffices if it is sudden, and delays the blocks.
+_DISRUPTIVE_EXCESS = 5
+# A sensor is calm below this excess.
+_CALM_EXCESS = 3
 # A lower usual roughness is that of rounding, which varies too much for a comparison.
 _MIN_USUAL_ROUGHNESS = 7.0
 # The usual roughness starts as the greatest of this many blocks'.
@@ -26,7 +30,9 @@ class ShakingDetector:
 
     def __init__(self, sensor_count: int) -> None:
         self.is_shaking = False
-        # By address: the greatest excess during this shaking.
+        # Whether the link has just begun to fall behind, or an aftershock is likely.
+        self.is_disrupted = False
+        # By address: the greatest excess during the last shaking.
         self.indicators: dict[int, float] = {}
         self._usual, self._block_counts = [_MIN_USUAL_ROUGHNESS] * sensor_count, [0] * sensor_count
         self._outcomes: deque[bool] = deque(maxlen=_OBSERVATION_COUNT)
@@ -52,19 +58,21 @@ class ShakingDetector:
         if not self.has_reference(address):
             return False
         excess, first = roughness - self._usual[address], self._recent_start or end
+        is_rough = excess >= (_DISRUPTIVE_EXCESS if self.is_disrupted else _ROUGH_EXCESS)
         if is_recent := end >= first:
             self._recent_start = max(first, end - ROUGHNESS_SECONDS)
-            self._outcomes.append(excess >= _ROUGH_EXCESS)
-            self.is_shaking |= excess >= _ROUGH_EXCESS and sum(self._outcomes) >= _ONSET_COUNT
+            self._outcomes.append(is_rough)
+            if is_rough and not self.is_shaking and sum(self._outcomes) >= _ONSET_COUNT:
+                self.is_shaking, self.indicators = True, {}
         if not self.is_shaking:
-            return is_recent and excess >= _ROUGH_EXCESS
+            return is_recent and is_rough
         if is_recent and address in self.indicators:
             self._calm_count = (self._calm_count + 1) * (excess < _CALM_EXCESS)
         if self._calm_count >= _END_COUNT:
-            self.is_shaking, self.indicators, self._calm_count = False, {}, 0
+            self.is_shaking, self._calm_count = False, 0
             self._outcomes.clear()
             self._recent_start = end
-        elif excess >= _ROUGH_EXCESS:
+        elif excess >= _DISRUPTIVE_EXCESS:
             self._rank_indicator(address, excess)
         return False
 

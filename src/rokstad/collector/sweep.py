@@ -11,16 +11,18 @@ from collections.abc import Sequence
 
 from rokstad.collector import tuning
 from rokstad.collector.coverage import UNBOUNDED
+from rokstad.collector.frames import PlannedFrame
 from rokstad.collector.load import HEADER_BYTES
-from rokstad.protocol.grants import Grant
-from rokstad.protocol.schedule import Airtime, BlockGrid
+from rokstad.protocol.grants import Grant, GrantKind
+from rokstad.protocol.link import MICROSECONDS
+from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 
 # The throughput is averaged over about this many seconds.
 _MEMORY_SECONDS = 30
-# Only an overload that lasts for about this many seconds makes the rounds longer.
-_OVERLOAD_SECONDS = 900
+# A rise of the readings' cost makes the rounds longer once it has lasted for about this many.
+_OVERLOAD_SECONDS = 1800
 # A round takes this share of the newest readings' age limit: at least, and at most.
-_MIN_ROUND_SHARE, _MAX_ROUND_SHARE = 0.75, 0.95
+_MIN_ROUND_SHARE, _MAX_ROUND_SHARE = 0.75, 0.98
 # The sweep ends once its blocks start at most this many block lengths ago.
 _FINAL_BLOCKS = 1.5
 
@@ -35,7 +37,7 @@ class Sweep:
     def __init__(self, grid: BlockGrid, airtime: Airtime, max_newest_age: int) -> None:
         self._grid, self._max_newest_age = grid, max_newest_age
         self._target_seconds = float(max_newest_age)
-        self._bytes_per_second = airtime.budget.bytes_per_second
+        self._airtime, self._bytes_per_second = airtime, airtime.budget.bytes_per_second
         self._max_length = tuning.MAX_SWEEP_BLOCKS * grid.block_length
         self._rank_count = math.ceil(len(grid.positions) / grid.block_length)
         self.is_active, self.grid_second = False, -UNBOUNDED
@@ -44,7 +46,9 @@ class Sweep:
         self._head, self._phase = 0, 0.0
         # Decaying sums over the new blocks, and the airtime that grows with their lengths.
         self._block_count = self._reading_count = self._byte_count = self._variable_seconds = 0.0
-        # The airtime per reading, averaged from 0 over `_OVERLOAD_SECONDS`.
+        # The same for the beacons, whose airtime grows with the number of blocks.
+        self._beacon_seconds = 0.0
+        # The airtime per reading, averaged from the usual one over `_OVERLOAD_SECONDS`.
         self._lasting_cost = 0.0
 
     def find_end(self, address: int, start: int) -> int:
@@ -58,9 +62,23 @@ class Sweep:
         return self._head + math.ceil((round_count + fraction) * self.length)
 
     def record_frame(
-        self, second_count: float, grants: Sequence[Grant], packet_seconds: float
+        self,
+        frame: PlannedFrame,
+        grants: Sequence[Grant],
+        packet_seconds: float,
     ) -> None:
         """Note a frame's new blocks, each of which takes `packet_seconds` besides its readings."""
+        if not grants:
+            return
+        beacon, get_cell, period = frame.beacon, self._airtime.get_cell, BEACON_PERIOD_SECONDS
+        beacon_us = beacon.copy_count * get_cell(frame.size) + self._airtime.delay_us
+        envelope_us = sum(
+            get_cell(each.size) for each in beacon.grants if each.terms.kind == GrantKind.ENVELOPE
+        )
+        frame_seconds = (max(each.delay for each in beacon.grants) // period + 1) * period
+        granted_seconds = frame_seconds - (beacon_us + envelope_us) / MICROSECONDS
+        beacon_seconds = beacon_us / MICROSECONDS
+        second_count = granted_seconds + beacon_seconds
         decay = math.exp(-second_count / _MEMORY_SECONDS)
         self._block_count = decay * self._block_count + len(grants)
         self._reading_count = decay * self._reading_count + sum(
@@ -70,7 +88,8 @@ class Sweep:
             each.size - HEADER_BYTES for each in grants
         )
         self._variable_seconds *= decay
-        self._variable_seconds += second_count - packet_seconds * len(grants)
+        self._variable_seconds += granted_seconds - packet_seconds * len(grants)
+        self._beacon_seconds = decay * self._beacon_seconds + beacon_seconds
         self._lasting_cost += (
             (self._get_cost() - self._lasting_cost) * second_count / _OVERLOAD_SECONDS
         )
@@ -88,15 +107,17 @@ class Sweep:
 
     def follow_lag(
         self, second: int, lag_seconds: int, sensor_count: int, packet_seconds: float,
-        newest_interval: float, *, is_overloaded: bool,
+        newest_interval: float, usual_cost: float, *, is_overloaded: bool,
     ) -> None:  # fmt: skip
         """Start, adjust or end the rounds, given that the oldest waiting block has that lag.
 
         Reports would be requested at `newest_interval`, which tells how much the loss delays them.
+        `usual_cost` is the airtime per reading before the backlog, without that per packet.
         """
         head, length = second - lag_seconds, self._grid.block_length
         if lag_seconds >= length and (not self.is_active or head < self._head - self._max_length):
             self._start_rounds(head)
+            self._lasting_cost = usual_cost
             self._target_seconds = 0.6 * newest_interval + 0.4 * self._max_newest_age
         elif not self.is_active:
             return
@@ -105,13 +126,14 @@ class Sweep:
             self.is_active, self.grid_second = False, second + 1
             self.length, self.round_seconds = self._max_length, self._target_seconds
         else:
+            packet_seconds += self._beacon_seconds / max(self._block_count, 1)
             self._fit_length(max(head, self._head), lag_seconds, sensor_count, packet_seconds)
 
     def _start_rounds(self, head: int) -> None:
         """Leave the grid at `head`, in the order that the sensors have there."""
         self.is_active, self._head, self._phase = True, head, head / self._grid.block_length % 1
         self._block_count = self._reading_count = self._byte_count = self._variable_seconds = 0.0
-        self._lasting_cost = 0.0
+        self._beacon_seconds = 0.0
 
     def _get_cost(self) -> float:
         """Return the recent seconds of airtime per reading, without those per packet."""

@@ -46,7 +46,7 @@ LATE_NEWEST_SHARE = 0.006
 # A round becomes shorter by this multiple of its sensors' mean excess over that share.
 ROUND_GAIN = 2.0
 # Rounds take longer if the backlog would otherwise advance at less than this multiple of real time.
-MIN_SWEEP_SPEED = 1.3
+MIN_SWEEP_SPEED = 1.45
 # A backlog's blocks exceed the block length by at most this multiple of their lag.
 SWEEP_LAG_GAIN = 2
 # The mean payload of a backlog's packets is at most this multiple of the geometric mean of a second

@@ -12,27 +12,27 @@ class DutyCredit:
     It starts empty unless it `has_credit`, so that restarts gain no airtime.
     """
 
-    __slots__ = ("_credit_us", "_depth_us", "_rate_us", "_second")
+    __slots__ = ("_credit_us", "_rate_us", "_second", "depth_us")
 
     def __init__(self, budget: RadioBudget, second: int, *, has_credit: bool = False) -> None:
         duty_us = round(budget.downlink_duty_cycle * MICROSECONDS)
         self._rate_us = duty_us * 9 // 10 if duty_us < MICROSECONDS else duty_us
         # The last packet may overdraw the credit by up to a second.
-        self._depth_us = max(_BURST_SECONDS * duty_us - MICROSECONDS, 1)
-        self._credit_us, self._second = has_credit * self._depth_us // 2, second
+        self.depth_us = max(_BURST_SECONDS * duty_us - MICROSECONDS, 1)
+        self._credit_us, self._second = has_credit * self.depth_us // 2, second
 
     def get_credit(self, second: int) -> int:
         """Return the microseconds available in `second`. An overdraft is negative."""
         earned_us = max(second + 1 - self._second, 0) * self._rate_us
-        return min(self._credit_us + earned_us, self._depth_us)
+        return min(self._credit_us + earned_us, self.depth_us)
 
     def get_credit_share(self, second: int) -> float:
         """Return how full the bucket is in `second`."""
-        return self.get_credit(second) / self._depth_us
+        return self.get_credit(second) / self.depth_us
 
     def covers_packet(self, second: int, duration_us: int) -> bool:
         """Return whether the bucket is full, or a packet leaves no debt for a restart to erase."""
-        return self.get_credit(second) >= min(duration_us, self._depth_us)
+        return self.get_credit(second) >= min(duration_us, self.depth_us)
 
     def spend_credit(self, second: int, duration_us: int) -> None:
         """Note a transmission in `second`."""
