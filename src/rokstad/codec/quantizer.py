@@ -83,10 +83,12 @@ def compute_step_ratio(error_bound: float) -> tuple[float, float]:
 def _scale_symbols(
     symbols: IntArray, numerator: float | FloatArray, denominator: float | FloatArray
 ) -> FloatArray:
-    values: FloatArray = symbols * numerator / denominator
-    is_special = (symbols >= INDEX_LIMIT) | (symbols <= -INDEX_LIMIT)
-    special = symbols[is_special]
-    values[is_special] = np.where(special == MISSING, np.nan, special.view(np.float64))
+    values: FloatArray = np.multiply(symbols, numerator, dtype=np.float64)
+    values /= denominator
+    if symbols.max(initial=0) >= INDEX_LIMIT or symbols.min(initial=0) <= -INDEX_LIMIT:
+        is_special = (symbols >= INDEX_LIMIT) | (symbols <= -INDEX_LIMIT)
+        special = symbols[is_special]
+        values[is_special] = np.where(special == MISSING, np.nan, special.view(np.float64))
     return values
 
 
