@@ -33,7 +33,7 @@ from benchmarks.fleet.report import MAX_AGE, Measurements, print_figures
 from benchmarks.fleet.workload import Workload
 from tests.support.receivers import WebhookServer, start_webhook_server
 
-_FLEET_STREAM_COUNT, _LINK_STREAM_COUNT, _QUERY_CONSUMER_COUNT = 3, 73, 24
+_FLEET_STREAM_COUNT, _QUERY_CONSUMER_COUNT = 3, 24
 # The processes for the streams of one link, and those for the queries.
 _LINK_CONSUMER_PROCESS_COUNT = 3
 # The seconds, from an event's start, in which a crossing counts as affected by its owner's loss.
@@ -47,22 +47,24 @@ def parse_event(text: str) -> tuple[str, int]:
     return name, int(second)
 
 
-def plan_consumers(workload: Workload, seed: int) -> list[list[consumers.Consumer]]:
+def plan_consumers(
+    workload: Workload, seed: int, link_stream_count: int
+) -> list[list[consumers.Consumer]]:
     """Return the consumers of each process. The popularity of links is Zipf-distributed."""
     rng = np.random.default_rng(seed)
     # A consumer of one link would see only a part of a moved sensor's series.
     excluded = workload.changes.links if workload.changes else ()
     links = rng.permutation([link for link in workload.links if link not in excluded]).tolist()
     link_consumers = []
-    for index in range(_LINK_STREAM_COUNT + _QUERY_CONSUMER_COUNT):
+    for index in range(link_stream_count + _QUERY_CONSUMER_COUNT):
         link = links[consumers.draw_zipf_index(len(links), rng)]
-        if index < _LINK_STREAM_COUNT:
+        if index < link_stream_count:
             link_consumers.append(partial(consumers.follow_stream, link=link))
         else:
             link_consumers.append(partial(consumers.repeat_queries, link=link, seed=index))
     # A query that shared its process with streams would also measure their hold on the GIL.
     step = _LINK_CONSUMER_PROCESS_COUNT
-    parts = link_consumers[:_LINK_STREAM_COUNT], link_consumers[_LINK_STREAM_COUNT:]
+    parts = link_consumers[:link_stream_count], link_consumers[link_stream_count:]
     link_groups = [part[offset::step] for part in parts for offset in range(step)]
     return [[consumers.follow_stream]] * _FLEET_STREAM_COUNT + link_groups
 
@@ -207,7 +209,8 @@ def measure_load(
     workload, limits = deployment.workload, alarms.set_limit_rules(deployment)
     if webhook:
         alarms.set_webhook(deployment, webhook.url)
-    with consumers.start_consumers(deployment, plan_consumers(workload, options.seed)) as pending:
+    groups = plan_consumers(workload, options.seed, options.link_streams)
+    with consumers.start_consumers(deployment, groups) as pending:
         field = deployment.start_real_time_field()
         processes, links = ProcessMonitor(deployment, field.pid), LinkMonitor(deployment.client)
         metrics = MetricsMonitor(deployment.cluster)
@@ -262,6 +265,7 @@ def main() -> None:
     parser.add_argument(
         "--cluster", type=Path, help="use this running cluster, which must hold no readings"
     )
+    parser.add_argument("--link-streams", type=int, default=73, help="streams of one link each")
     options = parser.parse_args()
     change_second = dict(options.event).get("change-sensors")
     # Nodes on other hosts cannot reach a webhook on the loopback interface.
