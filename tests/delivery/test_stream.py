@@ -1,12 +1,14 @@
 """Order, completeness and resumption of streams."""
 
 import itertools
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from rokstad.alarms.state import CHECKPOINT_KEY
 from rokstad.delivery.cursor import LATEST, Cursor, decode_cursor
 from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.stream import OrderedStream
@@ -14,7 +16,7 @@ from rokstad.delivery.times import MIN_SECOND, convert_to_datetime
 from rokstad.delivery.views import WaitingSensor
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import group_by_link
-from rokstad.protocol.records import LostRange, SeriesStart
+from rokstad.protocol.records import LostRange, SeriesStart, StateRecord
 from rokstad.storage.store import Store
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor
 
@@ -177,3 +179,25 @@ def test_moved_sensor_belongs_to_the_selection_of_its_first_link():
     assert catalog.select_installations(Selection(origin_link="x")) == MOVED
     assert catalog.select_installations(Selection(origin_link="y")) == [other]
     assert not Catalog(group_by_link(MOVED), 1).select_installations(Selection(origin_link="y"))
+
+
+def test_wait_is_planned_again_only_after_a_record_that_can_end_it():
+    harness = DeliveryHarness([create_sensor("a", "x", 0)])
+    stream, source = OrderedStream(Cursor(Selection()), harness.catalog), harness.sources["x"]
+    source.get_series = Mock(side_effect=source.get_series)
+
+    def poll_after(*records):
+        source.get_series.reset_mock()
+        harness.commit_records("x", *records)
+        seconds = [row[1] for row in harness.poll_stream(stream)[0]]
+        return seconds, stream.build_checkpoint().waiting_count, source.get_series.called
+
+    checkpoint = StateRecord(CHECKPOINT_KEY, (1, 1), b"")
+    assert poll_after(create_block(0, 2, [1])) == ([], 1, True)
+    assert poll_after(checkpoint) == ([], 1, False)
+    assert poll_after(SeriesStart(0, 0)) == ([], 1, True)
+    assert poll_after(create_block(0, 3, [1]), checkpoint) == ([], 1, False)
+    assert poll_after(create_block(0, 0, [1])) == ([0], 0, True)
+    assert poll_after() == ([], 1, True)
+    harness.commit_records("x", create_block(0, 1, [1]))
+    assert [row[1] for row in harness.drain_stream(stream)] == [1, 2, 3]

@@ -25,6 +25,8 @@ from rokstad.protocol.records import (
     NewestReading,
     RateRecord,
     Record,
+    SeriesStart,
+    StateRecord,
     TimeErrorRange,
 )
 from rokstad.series.recoveries import Recovery
@@ -48,6 +50,8 @@ _MAX_CACHED_SECONDS = 600
 _CATCH_UP_SECONDS = 3600
 # The records that change neither the rows of a stream nor the seconds at which it waits.
 _UNSTREAMED_TYPES = frozenset({RateRecord, LogChunk, Envelope, Branch, TimeErrorRange})
+# The prefixes of such state records: those of alarms, drift and the MQTT feed.
+_UNSTREAMED_KEYS = ("alarms/", "departures", "mqtt/")
 
 
 class LinkSource:
@@ -78,9 +82,9 @@ class LinkSource:
         }
         # The end of the last covered or lost range. No position is below the initial value.
         self._series_ends = np.full(MAX_LINK_ADDRESSES, LATEST, np.int64)
-        # By address: a second at which a stream waits. Newest readings leave one in every series
-        # of a backlog, and few of those change between two polls.
-        self._undecoded_seconds = np.full(MAX_LINK_ADDRESSES, MAX_SECOND, np.int64)
+        # By address: a position at which a stream waits, and its value in `LinkDelta.waiting`. Most
+        # series of a backlog or a cold start have one, and few of those change between two polls.
+        self._waits: dict[int, tuple[int, int | None]] = {}
         # The addresses that deliver nothing until a seal is recorded.
         self._withheld_addresses = {
             each.address for each in sensors if each.is_start_unsealed or has_unsealed_gaps(each)
@@ -96,7 +100,7 @@ class LinkSource:
 
     def scan_summary(self) -> None:
         """Take a change of the summary for which there are no records, such as a repair."""
-        self._undecoded_seconds.fill(MAX_SECOND)
+        self._waits.clear()
         self.unchecked_addresses.update(self._summary.lost)
         for address, ranges in (*self._summary.covered.items(), *self._summary.lost.items()):
             if ranges and ranges[-1][1] > self._installation_starts.get(address, MIN_SECOND):
@@ -106,19 +110,25 @@ class LinkSource:
 
     def note_records(self, records: Iterable[Record]) -> bool:
         """Take records that became durable on a majority. Return whether streams depend on any."""
-        # Faster than NumPy for single elements.
-        series_ends, undecoded_seconds = self._series_ends.data, self._undecoded_seconds.data
+        series_ends = self._series_ends.data  # Faster than NumPy for single elements.
         is_changed = False
         for record in records:
-            if type(record) in _UNSTREAMED_TYPES:
+            if type(record) in _UNSTREAMED_TYPES or (
+                type(record) is StateRecord and record.key.startswith(_UNSTREAMED_KEYS)
+            ):
                 continue
             is_changed = True
+            if type(record) is SeriesStart:
+                self._waits.pop(record.stream_id, None)
+                continue
             if not isinstance(record, (Block, LostRange, NewestReading)):
-                self._undecoded_seconds.fill(MAX_SECOND)
+                self._waits.clear()
                 continue
             if record.end <= self._installation_starts.get(record.stream_id, MIN_SECOND):
                 continue
-            undecoded_seconds[record.stream_id] = MAX_SECOND
+            wait = self._waits.get(record.stream_id)
+            if wait and (wait[1] is None or record.start <= wait[1]):
+                del self._waits[record.stream_id]
             if record.end > series_ends[record.stream_id]:
                 series_ends[record.stream_id] = record.end
             if (lost := self._summary.lost.get(record.stream_id)) and record.start < lost[-1][1]:
@@ -277,12 +287,12 @@ class LinkSource:
                     position = int(positions[address])
                     delta.waiting[address] = None if position == MIN_SECOND else position
         addresses = (positions < ends).nonzero()[0]
-        undecoded_seconds, pending = self._undecoded_seconds.data, []
+        waits, pending = self._waits, []
         for position, address in zip(
             positions[addresses].tolist(), addresses.tolist(), strict=True
         ):
-            if undecoded_seconds[address] == position:
-                delta.waiting[address] = position
+            if (wait := waits.get(address)) and wait[0] == position:
+                delta.waiting[address] = wait[1]
             else:
                 pending.append((position, address))
         for position, address in sorted(pending):
@@ -335,8 +345,8 @@ class LinkSource:
         if blocking[0][0] > start:
             return series.plan_span(start, blocking[0][0])
         delta.waiting[address] = None if start == MIN_SECOND else start
-        if start != MIN_SECOND and not series.sensor.is_abandoned:
-            self._undecoded_seconds[address] = start
+        if not series.sensor.is_abandoned:
+            self._waits[address] = span[1], delta.waiting[address]
         return None
 
     def _is_withheld(self, address: int) -> bool:

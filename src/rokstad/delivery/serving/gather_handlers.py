@@ -183,12 +183,18 @@ class GatherHandlers:
 
     def _report_link(self, served: ServedLink, dams: tuple[str, ...]) -> LinkReport:
         owned, now = served.owned, served.estimate_second()
-        addresses = {
-            sensor.address
-            for sensor in owned.sensors
-            if is_in_service(sensor, now) and (not dams or sensor.dam in dams)
+        sensors = [
+            each
+            for each in owned.sensors
+            if is_in_service(each, now) and (not dams or each.dam in dams)
+        ]
+        addresses, covered = {each.address for each in sensors}, owned.summary.covered
+        # The sensor whose next sample was due first has the longest delay.
+        due_seconds = {
+            ranges[-1][1] + each.interval_seconds: each.address
+            for each in sensors
+            if (ranges := covered.get(each.address))
         }
-        delays = (_measure_delay(owned, address, now) for address in addresses)
         statuses = owned.collector.get_sensor_statuses() if owned.collector else []
         drift = served.drift
         return LinkReport(
@@ -196,7 +202,7 @@ class GatherHandlers:
             is_recovered=owned.has_read_quorum,
             status=owned.collector.get_status() if owned.collector else None,
             gateway_idle_seconds=served.estimate_gateway_idle_seconds(),
-            age=max((delay for delay in delays if delay is not None), default=None),
+            age=_measure_delay(owned, due_seconds[min(due_seconds)], now) if due_seconds else None,
             drifting_count=len(addresses.intersection(drift.drifting_since)) if drift else None,
             paths=summarize_paths(owned.sensors, statuses, addresses, now) if statuses else None,
             link_second=now,
