@@ -32,7 +32,7 @@ class _ResolverLoop(uvloop.Loop):
 
 
 def run_event_loop(coroutine: Coroutine[object, object, _Result]) -> _Result:
-    """Like `uvloop.run`, but `loop.getaddrinfo`, which httpx calls, is `resolve_host`."""
+    """Like `uvloop.run`, but `loop.getaddrinfo`, which aiohttp calls, is `resolve_host`."""
     return uvloop.run(coroutine, loop_factory=_ResolverLoop)
 
 

@@ -59,11 +59,16 @@ SendFunction = Callable[[list[EventView], bool], Awaitable[Reply]]
 EffectHandler = Callable[[Effect, Reply], None]
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class _Event:
-    # A view is several times as large as its event, so it is created for each request.
     create_view: Callable[[], EventView]
     handle_effect: EffectHandler
+    # A view is several times as large as its event, so it is kept only for a prompt first attempt.
+    view: EventView | None
+
+    def take_view(self) -> EventView:
+        view, self.view = self.view, None
+        return view or self.create_view()
 
 
 class Dispatcher:
@@ -97,7 +102,9 @@ class Dispatcher:
             size = len(msgspec.json.encode(view))
             # Sharing requests keeps the order of the log, unless one fails.
             urgency = urgency if urgency == "critical" and not is_repeat else "advisory"
-        event = _Event(create_view, handle_effect)
+        # A reminder states its alarm as of the request.
+        is_kept = view.type != "reminder" and not self.outbox.failing_keys
+        event = _Event(create_view, handle_effect, view if is_kept else None)
         self.outbox.add_notification(Notification(key, subject, urgency, size, event))
         self._report_effects(Reply(None))
         self._set_timer(self._loop.time())
@@ -118,7 +125,7 @@ class Dispatcher:
     def _start_requests(self) -> None:
         self._timer, self._deadline = None, math.inf
         for request in self.outbox.take_requests(now=self._loop.time()):
-            views = [each.payload.create_view() for each in request.notifications]
+            views = [each.payload.take_view() for each in request.notifications]
             self._tasks.add(task := asyncio.create_task(self._send_request(request, views)))
             task.add_done_callback(self._tasks.discard)
         self._set_timer(self.outbox.get_deadline())

@@ -3,14 +3,15 @@
 import asyncio
 import contextlib
 import email.policy
-import logging
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from datetime import UTC, datetime
 
+import aiohttp
 import aiosmtplib
 import httpx
 import structlog
+import yarl
 
 from rokstad.alarms.channels import Channel, EmailChannel, WebhookChannel
 from rokstad.alarms.views import EventView
@@ -35,16 +36,13 @@ _MAX_REASON_LENGTH = 200
 # The longest delay that a webhook can ask for.
 _MAX_RETRY_AFTER_SECONDS = 300
 _TRANSMISSION_ERRORS = (
-    httpx.HTTPError,
-    httpx.InvalidURL,
+    aiohttp.ClientError,
     aiosmtplib.SMTPException,
     OSError,
     ValueError,
 )
 
 _logger = structlog.get_logger()
-# httpx logs each URL at level INFO, and the URL of a webhook is often its credential.
-logging.getLogger("httpx").setLevel(logging.WARNING)
 
 
 class NotificationError(UnavailableError):
@@ -92,10 +90,13 @@ class NotificationSender:
         headers, body = create_webhook_request(channel, events)
         tls_context = get_tls_context(channel.ca_certificate)
         with self._track_attempt(channel):
+            # A signed URL must arrive with the escapes that it was given.
+            url = yarl.URL(str(httpx.URL(channel.url)), encoded=True)
+            connector = aiohttp.TCPConnector(ssl=tls_context, resolver=aiohttp.ThreadedResolver())
             async with (
                 asyncio.timeout(SEND_TIMEOUT_SECONDS),
-                httpx.AsyncClient(verify=tls_context, trust_env=False, timeout=None) as client,
-                client.stream("POST", channel.url, headers=headers, content=body) as response,
+                aiohttp.ClientSession(connector=connector) as session,
+                session.post(url, headers=headers, data=body, allow_redirects=False) as response,
             ):
                 _check_status(response)
 
@@ -150,22 +151,25 @@ class NotificationSender:
             self.counts[channel.name, result] += 1
 
 
-def _check_status(response: httpx.Response) -> None:
-    message = f"the webhook returned status {response.status_code}"
-    if response.status_code in _REFUSAL_STATUSES:
+def _check_status(response: aiohttp.ClientResponse) -> None:
+    message = f"the webhook returned status {response.status}"
+    if response.status in _REFUSAL_STATUSES:
         raise RefusalError(message)
-    if response.status_code in _DEFERRAL_STATUSES:
+    if response.status in _DEFERRAL_STATUSES:
         delay = response.headers.get("Retry-After", "")
         seconds = float(delay) if delay.isdecimal() else 0.0
         raise DeferralError(message, min(seconds, _MAX_RETRY_AFTER_SECONDS))
-    if not response.is_success:
+    if response.status // 100 != 2:
         raise NotificationError(message)
 
 
 def _translate_error(error: Exception) -> NotificationError:
     message = f"{type(error).__name__}: {error}"
-    if isinstance(error, httpx.ConnectError):
+    if isinstance(error, aiohttp.ClientConnectorError):
         return DeferralError(message)
+    if isinstance(error, aiohttp.ClientError):
+        # Its text can have the URL, which is often the webhook's credential.
+        return NotificationError(f"the request failed with {type(error).__name__}")
     if not (isinstance(error, aiosmtplib.SMTPResponseException) and error.code // 100 == 5):
         return NotificationError(message)
     if isinstance(error, aiosmtplib.SMTPDataError):
