@@ -41,7 +41,7 @@ def isolated_alarms(tmp_path, monkeypatch):
     nodes = dict.fromkeys(["node-00", "node-01", "node-02"], Mock(zone=""))
     context.name = "node-00"
     context.configuration = Mock(
-        voters=nodes, nodes=nodes, placements={"link": None}, links={}, documents={}
+        voters=nodes, nodes=nodes, placements=dict.fromkeys("abc"), links={}, documents={}
     )
     replies = [*[{"node-00": watchdog._GatherReply({}, {})}] * 20, asyncio.CancelledError]
     monkeypatch.setattr(watchdog._GATHER, "gather_replies", AsyncMock(side_effect=replies))
@@ -54,17 +54,9 @@ def isolated_alarms(tmp_path, monkeypatch):
     return [alarm for each in outages.values() for alarm in each.decode_state().table.get_alarms()]
 
 
-def test_alarm_says_that_its_node_reaches_no_other(isolated_alarms):
-    assert isolated_alarms[0].message.startswith("node-00 reaches no other node")
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a cut-off node gets the same replies as the last live node, which must report",
-)
-def test_node_that_is_cut_off_from_a_serving_majority_raises_no_alarm(isolated_alarms):
-    assert isolated_alarms == []
+def test_node_that_reaches_no_other_says_so_in_one_alarm(isolated_alarms):
+    [alarm] = isolated_alarms
+    assert alarm.message.startswith("node-00 reaches no other node") and "3 links" in alarm.message
 
 
 @pytest.fixture

@@ -3,8 +3,8 @@
 The reachable node with the lowest name watches all links. It asks the other nodes directly, so it
 needs neither etcd nor a majority. It keeps the alarm on its disk and sends it to the channels; once
 the link is served again, its owner adds the alarm to the replicated log. The other nodes keep
-copies, from which the next watcher continues. Links that fail with a site, or in large numbers,
-share one alarm.
+copies, from which the next watcher continues. Links that fail with a site, with all other
+nodes, or in large numbers share one alarm.
 """
 
 import asyncio
@@ -182,7 +182,8 @@ class LinkWatchdog:
         due = [link for link, count in counts.items() if count >= _MISSED_SURVEY_COUNT]
         # The links of one failure are first missed some surveys apart.
         missed = [link for link, count in counts.items() if count >= _MISSED_SURVEY_COUNT // 2]
-        if due and (self._down_zones or len(missed) > _MAX_SEPARATE_ALARM_COUNT):
+        has_common_cause = self._is_isolated or self._down_zones
+        if due and (has_common_cause or len(missed) > _MAX_SEPARATE_ALARM_COUNT):
             return [missed]
         return [[link] for link in due]
 
