@@ -52,6 +52,11 @@ def allocation_free_kernel(function: _Function) -> _Function:
     return _create_cached_kernel(function, _nrt=False)
 
 
+def exact_kernel(function: _Function) -> _Function:
+    """Like `allocation_free_kernel`, with the results of NumPy's arithmetic."""
+    return _create_cached_kernel(function, _nrt=False, fastmath=False)
+
+
 def threaded_kernel(function: _Function) -> _Function:
     """Like `allocation_free_kernel`, with exact arithmetic. Other threads run during a call."""
     return _create_cached_kernel(function, _nrt=False, nogil=True, fastmath=False)

@@ -471,14 +471,7 @@ def test_backlog_after_a_merge_does_not_count_a_newest_reading_again(tmp_path, s
     run_owners(tmp_path, run_scenario)
 
 
-SHARED_EVENT = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="M15: the occurrences of one block share an event, which has only one reading",
-)
-
-
-@pytest.mark.parametrize("block_length", [2, pytest.param(6, marks=SHARED_EVENT)])
+@pytest.mark.parametrize("block_length", [2, 6])
 def test_blocks_that_return_after_the_merge_are_not_counted_again(
     tmp_path, monkeypatch, block_length
 ):

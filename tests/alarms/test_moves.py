@@ -1,7 +1,6 @@
 """A series that moves to another link keeps its alarms, persistence runs and rate window."""
 
 import random
-import zlib
 
 import msgspec
 import numpy as np
@@ -11,7 +10,7 @@ from msgspec.structs import replace
 from rokstad.alarms.model import Acknowledgement, Shelf
 from rokstad.alarms.moves import Predecessor
 from rokstad.alarms.rules import NoDataRule
-from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
+from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState, _decode_value
 from rokstad.protocol.inventory import Change
 from tests.alarms.test_series import HIGH, RATE, list_periods
 from tests.support.alarms import NOW, MonitorHarness
@@ -139,7 +138,7 @@ def test_upgrade_raises_no_alarm_for_an_earlier_move(rule):
     for compared in new.state.progress.compared.values():
         # Version 3 does not compare the first window of an installation.
         compared.ranges, new.state.progress.boundaries = [(250, 350)], {}
-    _, *fields = msgspec.msgpack.decode(zlib.decompress(new.state.encode_checkpoint()))
+    _, *fields = _decode_value(new.state.encode_checkpoint(), list)
     new.records[CHECKPOINT_KEY] = msgspec.msgpack.encode([3, *fields])
     new.state = LinkAlarmState("link", new.records)
     transfer_series(old, new)

@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from rokstad.alarms.rules import LimitRule, RateOfChangeRule
 from tests.support.alarms import MonitorHarness
@@ -72,3 +73,16 @@ def test_alarm_stays_active_if_the_newest_reading_cannot_be_read():
     harness.blocks.clear()
     harness.set_rules([LimitRule(name="r", high=12)])
     assert harness.state.table.is_active(0, "high")
+
+
+def test_widened_valid_range_compares_the_newest_value_at_once():
+    rules = [LimitRule(name="r", high=10)]
+    harness = MonitorHarness(rules, valid_max=15)
+    harness.add_values(0, [0, 20])
+    harness.sensors[0] = replace(harness.sensors[0], valid_max=30)
+    harness.commit_state()
+    harness.fail_over()
+    assert harness.get_events() == [("raised", "invalid_value"), ("raised", "high")]
+    harness.add_values(2, [20, 0])
+    alarm = harness.state.table.find_alarm(0, "high")
+    assert (alarm.started_at, alarm.cleared_at, alarm.occurrence_count) == (1, 3, 1)

@@ -12,7 +12,7 @@ from rokstad.alarms.rules import SEVERITY_RANKS, Severity
 from rokstad.arrays import FloatArray
 from rokstad.configuration.actions import OperatorAction
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import NewestReading
+from rokstad.protocol.records import SymbolRecord
 from rokstad.series.register import has_ended
 
 Condition = Literal[
@@ -246,9 +246,9 @@ class AlarmEvent(msgspec.Struct, frozen=True, array_like=True, gc=False):
     derived_id: str = ""
     # Whether it repeats another owner's event, only so that the channels get it.
     is_copy: bool = False
-    # The reading that caused it. An owner that merges this event evaluates that first, or it would
-    # count the occurrence again when the reading's block arrives.
-    reading: NewestReading | None = None
+    # The readings that caused it. An owner that merges this event evaluates them first, or it would
+    # count the occurrences again when their block arrives.
+    reading: SymbolRecord | None = None
 
     @property
     def cause(self) -> tuple[object, ...]:

@@ -3,7 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from rokstad.alarms.health import HealthEvaluator
 from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.model import LINK_ADDRESS, Alarm, AlarmEvent, Condition
 from rokstad.alarms.rule_updates import RuleUpdate
+from rokstad.alarms.screening import RecordScreen
 from rokstad.alarms.state_transfers import SeriesTransfers
 from rokstad.alarms.triggers import compute_critical_indices
 from rokstad.alarms.values import ValueEvaluator
@@ -117,6 +118,8 @@ class LinkMonitor:
     def find_history_ranges(self, records: Iterable[ValueRecord]) -> Iterator[SensorRange]:
         """Yield the stored ranges with which rate-of-change rules compare `records`."""
         for block in map(_get_readings, records) if self._values.rate_triggers else ():
+            if self._values.is_steady(block):
+                continue
             for sensor in self._update.series[block.stream_id]:
                 pairing = self._values.pairings.get(sensor.address)
                 if pairing and sensor.address >= block.stream_id:
@@ -144,11 +147,14 @@ class LinkMonitor:
                 self._alert_seconds[each.stream_id] = each.start
             elif find_gaps(evaluated.get(each.stream_id, ()), each.start, each.end):
                 newest_readings.append(each)
+        rate_triggers = self._values.rate_triggers
+        unsteady_addresses = self._values.skip_steady_blocks(blocks) if rate_triggers else set()
         error_bounds = [self._sensors[each.stream_id].error_bound for each in blocks]
         self.evaluate_batch(decode_blocks(blocks, error_bounds), now=now)
-        if rate_triggers := self._values.rate_triggers:
+        if unsteady_addresses:
             history = BlockHistory([*history_blocks, *blocks], self._sensors)
-            for address in sorted(rate_triggers.keys() & history.ranges.keys()):
+            unsteady_addresses.update(each.stream_id for each in history_blocks)
+            for address in sorted(rate_triggers.keys() & unsteady_addresses):
                 self._values.evaluate_changes(address, history, now=now)
         envelopes = [each for each in records if type(each) is Envelope]
         for envelope in sorted(envelopes, key=attrgetter("end")):
@@ -192,15 +198,12 @@ class LinkMonitor:
                 if address in abnormal_addresses:
                     self._values.evaluate_readings(address, start, values, now=now)
 
-    def get_normal_ranges(self) -> Sequence[tuple[float, float]]:
-        """Return for each address an open interval of values that are valid and raise nothing."""
-        return self._values.normal_ranges
-
-    def find_watched_addresses(self) -> Container[int]:
-        """Return the addresses at which a value within its normal range can cause an event."""
+    def create_screen(self) -> RecordScreen:
+        """Return the screen that is valid until the next call of any other method."""
         if self._health.is_link_alarmed():
-            return range(len(self._sensors))
-        return self._values.find_watched_addresses() | self._ending_addresses
+            return RecordScreen()
+        watched_addresses = self._values.find_watched_addresses() | self._ending_addresses
+        return RecordScreen(self._values.symbol_ranges, watched_addresses)
 
     def get_timeout_second(self) -> float:
         """Return a link time before which `check_timeouts` raises nothing, and begins nothing."""
@@ -261,7 +264,7 @@ class LinkMonitor:
         return max(second, update.second)
 
     def _attach_readings(self, blocks: Sequence[SymbolRecord], sequence: int) -> None:
-        """Give each event from `sequence` the reading of `blocks` that has caused it."""
+        """Give each event from `sequence` the readings of `blocks` that have caused it."""
         log, series = self._state.log, self._update.series
         if sequence == log.next_sequence:
             return
@@ -272,7 +275,7 @@ class LinkMonitor:
             assert isinstance(event, AlarmEvent)
             if event.sample and event.alarm.peak.value is not None:
                 candidates = by_series[series[event.alarm.address][-1].address]
-                event = replace(event, reading=_find_reading(candidates, event.sample.second))
+                event = replace(event, reading=_find_reading(candidates, event))
             log.append_event(event)
 
     def _replace_newest_readings(
@@ -352,9 +355,14 @@ def _get_readings(record: ValueRecord) -> SymbolRecord:
     return record
 
 
-def _find_reading(blocks: Iterable[SymbolRecord], second: int) -> NewestReading | None:
+def _find_reading(blocks: Iterable[SymbolRecord], event: AlarmEvent) -> SymbolRecord | None:
+    """Return the reading of `event`, or its whole block if it may report several occurrences."""
+    assert event.sample is not None
+    second = event.sample.second
     for block in blocks:
         if block.start <= second < block.end:
+            if event.type == "raised" and event.alarm.last_raise.second != second:
+                return block
             symbol = unpack_symbols([block.payload])[second - block.start]
             return NewestReading(block.stream_id, second, int(symbol))
     return None

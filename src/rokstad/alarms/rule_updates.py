@@ -56,10 +56,18 @@ class RuleUpdate:
             for trigger in list_value_triggers(triggers)
         }
         in_force = {key: set(each) for key, each in state.progress.threshold_addresses.items()}
+        self._valid_ranges = {
+            each.address: (each.valid_min, each.valid_max)
+            for each in self.sensors
+            if (each.valid_min, each.valid_max) != (None, None)
+        }
+        former = self._valid_ranges if (saved := state.progress.valid_ranges) is None else saved
+        # An edit of its valid range makes a sensor's thresholds new.
         self._new_triggers = {
             key: trigger
             for key, trigger in self._value_triggers.items()
             if key[0] not in in_force.get(trigger.threshold, ())
+            or former.get(key[0]) != self._valid_ranges.get(key[0])
         }
         # The second of the newest value of each sensor that has a new threshold.
         self._newest_seconds = {
@@ -267,6 +275,7 @@ class RuleUpdate:
     def _reset_progress(self, changes: Mapping[_Key, LimitChange]) -> None:
         """Drop what belongs to former thresholds. A new window skips the evaluated seconds."""
         progress = self._progress
+        progress.valid_ranges = self._valid_ranges
         unchanged = self._value_triggers.keys() - self._new_triggers.keys()
         for address, by_condition in list(progress.boundaries.items()):
             for condition in list(by_condition):

@@ -4,12 +4,12 @@ The alarms, the evaluated ranges and the unsent notifications are in one record,
 always loads a consistent checkpoint: it evaluates exactly the readings that the alarms lack.
 """
 
-import zlib
 from bisect import bisect_left
 from collections.abc import Mapping
 from typing import Literal, TypeVar
 
 import msgspec
+import pyarrow as pa
 
 from rokstad.alarms.boundaries import RangeBoundaries
 from rokstad.alarms.chunks import KnownChunks
@@ -27,7 +27,8 @@ from rokstad.storage.coverage import MIN_SECOND
 
 CHECKPOINT_KEY = "alarms/checkpoint"
 _PAGE_KEY_PREFIX = "alarms/log/"
-_ZLIB_PREFIX = b"\x78"
+
+_codec = pa.Codec("zstd", compression_level=1)
 
 _Value = TypeVar("_Value")
 
@@ -92,6 +93,8 @@ class Progress(msgspec.Struct, array_like=True):
     former_clear_levels: dict[int, dict[Condition, tuple[int, float]]] = {}
     # See `AlarmTable.get_forgotten_end`.
     forgotten_ends: dict[int, int] = {}
+    # The (valid_min, valid_max) of the addresses that have one. None before the first update.
+    valid_ranges: dict[int, tuple[float | None, float | None]] | None = None
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""
@@ -155,6 +158,16 @@ class _Checkpoint(msgspec.Struct, array_like=True):
 class _Page(msgspec.Struct, array_like=True):
     version: Literal[1, 2, 3, 4]
     events: list[LogEntry]
+
+
+class _Compressed(msgspec.Struct):
+    """It is encoded as a map, which tells it from the plain array of an earlier release."""
+
+    size: int
+    zstd: bytes
+
+
+_value_decoder = msgspec.msgpack.Decoder(_Compressed | list[msgspec.Raw])
 
 
 class LinkAlarmState:
@@ -242,10 +255,11 @@ def encode_page(slot: int, events: list[LogEntry]) -> tuple[str, bytes]:
 
 
 def _encode_value(value: _Checkpoint | _Page) -> bytes:
-    return zlib.compress(msgspec.msgpack.encode(value), level=1)
+    data = msgspec.msgpack.encode(value)
+    return msgspec.msgpack.encode(_Compressed(len(data), _codec.compress(data, asbytes=True)))
 
 
 def _decode_value(data: bytes, value_type: type[_Value]) -> _Value:
-    """Earlier releases stored a MessagePack array, which no zlib stream begins like."""
-    is_compressed = data.startswith(_ZLIB_PREFIX)
-    return msgspec.msgpack.decode(zlib.decompress(data) if is_compressed else data, type=value_type)
+    if isinstance(compressed := _value_decoder.decode(data), _Compressed):
+        data = _codec.decompress(compressed.zstd, compressed.size, asbytes=True)
+    return msgspec.msgpack.decode(data, type=value_type)

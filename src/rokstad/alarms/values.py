@@ -26,13 +26,15 @@ from rokstad.alarms.persistence import (
     correct_following_reading,
     extend_excursions,
 )
+from rokstad.alarms.recent_extremes import RecentExtremes
 from rokstad.alarms.rule_updates import RuleUpdate
+from rokstad.alarms.screening import compute_symbol_range
 from rokstad.alarms.triggers import VALUE_CONDITIONS, list_value_triggers, select_triggers
 from rokstad.arrays import BoolArray, FloatArray
-from rokstad.codec.quantizer import reconstruct_values
+from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, reconstruct_values
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
-from rokstad.protocol.records import Envelope
+from rokstad.protocol.records import Block, Envelope, SymbolRecord
 from rokstad.protocol.validity import get_validity
 from rokstad.protocol.value_batches import ValueBatch
 from rokstad.series.continuity import StoredRanges
@@ -62,29 +64,81 @@ class ValueEvaluator:
             )
         }
         # By address: an open interval of values that are valid and clear all limits.
-        self.normal_ranges = [
+        self._normal_ranges = [
             _compute_normal_range(sensor, self.limits.get(sensor.address, ())) for sensor in sensors
         ]
+        # A pair of other sensors can span installations, or miss its window.
+        self._recent_extremes = {
+            address: _create_recent_extremes(sensors[address], trigger)
+            for address, trigger in self.rate_triggers.items()
+            if len(self._series[address]) == 1
+            and address not in update.state.predecessors
+            and sensors[address].interval_seconds == 1
+        }
+        # See `RecordScreen`.
+        self.symbol_ranges = [self._compute_symbol_range(each.address) for each in sensors]
+
+    def is_steady(self, block: SymbolRecord) -> bool:
+        """Return whether the changes of `block` are known to neither raise nor clear anything."""
+        address = block.stream_id
+        if type(block) is not Block or (recent := self._recent_extremes.get(address)) is None:
+            return False
+        ranges = self._progress.compared[address].ranges
+        return (
+            bool(ranges)
+            and ranges[-1][1] == block.start == self._progress.evaluated[address][-1][1]
+            and "rate_of_change" not in self._progress.boundaries.get(address, ())
+            and not self._progress.runs.get(address, {}).get("rate_of_change")
+            and not self._table.is_active(address, "rate_of_change")
+            and recent.is_steady(block)
+        )
+
+    def skip_steady_blocks(self, blocks: Sequence[SymbolRecord]) -> set[int]:
+        """Count the steady `blocks` as compared, and return the addresses of the others.
+
+        Call it before the blocks are evaluated.
+        """
+        addresses = set()
+        for block, is_steady in [(each, self.is_steady(each)) for each in blocks]:
+            if is_steady:
+                add_range(self._progress.compared[block.stream_id].ranges, block.start, block.end)
+            else:
+                addresses.add(block.stream_id)
+            if type(block) is Block and (recent := self._recent_extremes.get(block.stream_id)):
+                recent.add_block(block)
+                self.symbol_ranges[block.stream_id] = self._compute_symbol_range(block.stream_id)
+        return addresses
 
     def find_abnormal_addresses(self, batch: ValueBatch) -> set[int]:
         """Return a superset of the addresses for which `batch` can matter."""
-        table, ranges = self._table, self.normal_ranges
-        extremes = zip(batch.indices, *batch.compute_extremes(ignores_nan=False), strict=True)
+        table, ranges = self._table, self._normal_ranges
+        extremes = zip(batch.indices, batch.compute_extremes(), strict=True)
         addresses = {
             address
-            for address, minimum, maximum in extremes
-            if not ranges[address][0] < minimum <= maximum < ranges[address][1]
+            for address, (minimum, maximum, nan_count) in extremes
+            if nan_count or minimum <= ranges[address][0] or maximum >= ranges[address][1]
         }
         addresses.update(self._progress.boundaries, table.estimated_addresses)
         addresses.update(self._list_alarmed_addresses())
         return self._expand_to_series(addresses)
 
     def find_watched_addresses(self) -> set[int]:
-        """Return the addresses at which a value within `normal_ranges` can cause an event."""
+        """Return the addresses at which a value within its normal range can cause an event."""
         evaluated = self._progress.evaluated
         addresses = {each for each in self._progress.boundaries if len(evaluated.get(each, ())) > 1}
-        addresses.update(self.rate_triggers, self._list_alarmed_addresses())
+        addresses.update(self._list_alarmed_addresses())
+        for address in self.rate_triggers:
+            if address not in self._recent_extremes or len(evaluated.get(address, ())) > 1:
+                addresses.add(address)
         return self._expand_to_series(addresses)
+
+    def _compute_symbol_range(self, address: int) -> tuple[int, int]:
+        error_bound = self._sensors[address].error_bound
+        low, high = compute_symbol_range(error_bound, *self._normal_ranges[address])
+        if recent := self._recent_extremes.get(address):
+            steady_low, steady_high = recent.get_steady_range()
+            return max(low, steady_low), min(high, steady_high)
+        return low, high
 
     def _list_alarmed_addresses(self) -> list[int]:
         """Return the addresses that have an active alarm which a reading can clear."""
@@ -131,7 +185,8 @@ class ValueEvaluator:
         They prove no persistence time and no rate of change.
         """
         address, sensor = envelope.stream_id, self._sensors[envelope.stream_id]
-        if address not in self.limits:
+        low, high = self.symbol_ranges[address]
+        if address not in self.limits or low <= envelope.minimum <= envelope.maximum <= high:
             return
         gaps = find_gaps(self._progress.evaluated[address], envelope.start, envelope.last_second)
         if not (gaps := subtract_ranges(gaps, self._stored.find_empty_ranges(sensor))):
@@ -316,6 +371,13 @@ class ValueEvaluator:
         if len(excursions) > is_active:
             evaluated = self._update.merge_ranges(address, condition)
             self._table.remove_complete_alarms(address, condition, evaluated)
+
+
+def _create_recent_extremes(sensor: SensorInfo, trigger: Trigger) -> RecentExtremes:
+    """A change within the spread clears `trigger` by half a step, despite rounding."""
+    step_count = trigger.clear_level / compute_step(sensor.error_bound) - 0.5
+    max_spread = math.floor(min(max(step_count, -1), INDEX_LIMIT))
+    return RecentExtremes(trigger.window_seconds, max_spread)
 
 
 def _compute_normal_range(sensor: SensorInfo, limits: Sequence[Trigger]) -> tuple[float, float]:

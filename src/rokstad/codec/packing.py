@@ -7,7 +7,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from rokstad.arrays import ByteArray, IntArray, allocation_free_kernel, kernel
+from rokstad.arrays import ByteArray, IntArray, allocation_free_kernel, inline_kernel, kernel
+from rokstad.codec.quantizer import MISSING
 
 _MAX_VARINT_BYTES = 10
 
@@ -28,22 +29,41 @@ def _pack_symbols(symbols: IntArray, output: ByteArray) -> int:
     return size
 
 
+@inline_kernel
+def _read_difference(data: bytes, offset: int, end: int) -> tuple[int, int]:
+    """Return the difference at `offset` and the offset after it, or `end + 1` if it is cut off."""
+    value = shift = 0
+    for index in range(offset, end):
+        value |= (data[index] & 0x7F) << (shift & 63)
+        shift += 7
+        if data[index] < 0x80:
+            return ((value >> 1) & 0x7FFF_FFFF_FFFF_FFFF) ^ -(value & 1), index + 1
+    return 0, end + 1
+
+
 @kernel
 def _unpack_symbols(data: bytes, payload_sizes: IntArray) -> IntArray:
     symbols = np.empty(len(data), np.int64)
-    count = offset = 0
+    count = end = 0
     for payload_size in payload_sizes:
-        previous = value = shift = 0
-        for index in range(offset, offset + payload_size):
-            value |= (data[index] & 0x7F) << (shift & 63)
-            shift += 7
-            if data[index] < 0x80:
-                previous += ((value >> 1) & 0x7FFF_FFFF_FFFF_FFFF) ^ -(value & 1)
-                symbols[count] = previous
-                count += 1
-                value = shift = 0
-        offset += payload_size
+        symbol, offset, end = 0, end, end + payload_size
+        while offset < end:
+            difference, offset = _read_difference(data, offset, end)
+            symbols[count] = symbol = symbol + difference
+            count += offset <= end
     return symbols[:count]
+
+
+@allocation_free_kernel
+def find_symbol_range(payload: bytes) -> tuple[int, int]:
+    """Return the least and the greatest symbol but `MISSING`, or an empty range without one."""
+    minimum, maximum, symbol, offset = MISSING, -MISSING, 0, 0
+    while offset < len(payload):
+        difference, offset = _read_difference(payload, offset, len(payload))
+        symbol += difference
+        if symbol != MISSING:
+            minimum, maximum = min(minimum, symbol), max(maximum, symbol)
+    return minimum, maximum
 
 
 def pack_symbols(symbols: IntArray) -> bytes:

@@ -126,8 +126,8 @@ class BlockIntake:
     def _add_batch(self, batch: ValueBatch) -> list[SensorGroup]:
         # By group: the rows of the argument of `MeanTable.add_runs`, concatenated.
         fields: dict[SensorGroup, list[int]] = {group: [] for group in self._senders}
-        columns = *batch[:4], *batch.compute_extremes(ignores_nan=True)
-        for address, start, end, offset, minimum, maximum in zip(*columns, strict=True):
+        columns = *batch[:4], batch.compute_extremes()
+        for address, start, end, offset, (minimum, maximum, _) in zip(*columns, strict=True):
             sensor, group, column, first, last, lower, upper, covered = self._installations[address]
             if minimum <= lower or maximum >= upper:
                 values = batch.values[offset : offset + end - start]

@@ -40,6 +40,7 @@ _MIN_RESIDUAL_COUNT = 12
 _SCALE_QUANTILE = 0.98
 # The tails of a group's scores are measured at this quantile.
 _TAIL_QUANTILE = 0.99
+_NORMAL_TAIL_SCORE = float(ndtri((1 + _TAIL_QUANTILE) / 2))
 # A verdict considers this many of a sensor's newest rows.
 VERDICT_ROWS = 18
 # A sensor has departed with this many outliers among those rows.
@@ -226,8 +227,9 @@ class SuddenDetector:
         """Return the score that blames one sensor. It is higher in a group with heavy tails."""
         magnitudes = np.abs(self._row_scores[slots]) / self._compute_inflations(slots)
         magnitudes = magnitudes[~np.isnan(magnitudes)]
-        tail = np.quantile(magnitudes, _TAIL_QUANTILE) if magnitudes.size else np.inf
-        return OUTLIER_SCORE * float(np.clip(tail / ndtri((1 + _TAIL_QUANTILE) / 2), 1.0, 2.0))
+        index = round(_TAIL_QUANTILE * (magnitudes.size - 1))
+        tail = float(np.partition(magnitudes, index)[index]) if magnitudes.size else np.inf
+        return OUTLIER_SCORE * min(max(tail / _NORMAL_TAIL_SCORE, 1.0), 2.0)
 
     def _compute_inflations(self, slots: IntArray) -> FloatArray:
         """Return a column with the ratio of each row's noise to the usual noise, at least 1."""

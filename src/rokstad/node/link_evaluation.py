@@ -30,6 +30,7 @@ from rokstad.ownership.link_tasks import (
 )
 from rokstad.processes import run_concurrently, wait_for_period
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import Record
 
 # The period at which the workers are asked whether they need a step.
 _TICK_SECONDS = 2.0
@@ -103,6 +104,10 @@ class LinkEvaluator(ABC):
     def is_idle(self) -> bool:
         """Whether the last step has ended, and no further one is requested."""
         return self._is_waiting and not self.feed.wakeup.is_set()
+
+    def add_records(self, records: Sequence[Record]) -> None:
+        """Queue the `records` of a `RecordsCommitted` for the next step."""
+        self.feed.add_records(records)
 
     def needs_step(self) -> bool:
         """Return whether this idle worker has anything to do."""
@@ -184,20 +189,14 @@ _Evaluator = TypeVar("_Evaluator", bound=LinkEvaluator)
 
 
 class LinkEvaluators(Generic[_Evaluator]):
-    """Runs a worker from `create_worker` for each link that this node owns.
-
-    `screen_records` gets the workers whose feeds have changed in one iteration of the event loop.
-    """
+    """Runs a worker from `create_worker` for each link that this node owns."""
 
     def __init__(
         self,
         context: NodeContext,
         data_plane: DataPlaneService,
         create_worker: Callable[[OwnedLink], _Evaluator],
-        screen_records: Callable[[list[_Evaluator]], None] | None = None,
     ) -> None:
-        self._screen_records, self._unscreened = screen_records, dict[str, _Evaluator]()
-        self._loop: asyncio.AbstractEventLoop | None = None
         self.workers: dict[str, _Evaluator] = {}
         self._context, self._data_plane, self._create_worker = context, data_plane, create_worker
         self._tasks = LinkTasks(data_plane, lambda owned: self.workers[owned.link].run())
@@ -205,7 +204,6 @@ class LinkEvaluators(Generic[_Evaluator]):
 
     async def run(self) -> None:
         """Run the workers until cancelled."""
-        self._loop = asyncio.get_running_loop()
         await run_concurrently(self._tasks.run(), self._request_steps())
 
     def find_current_workers(self, links: Iterable[str]) -> dict[str, _Evaluator]:
@@ -238,11 +236,6 @@ class LinkEvaluators(Generic[_Evaluator]):
                     worker.feed.wakeup.set()
                     await asyncio.sleep(0)  # Other work proceeds between two links.
 
-    def _screen_feeds(self) -> None:
-        assert self._screen_records is not None
-        workers, self._unscreened = list(self._unscreened.values()), {}
-        self._screen_records(workers)
-
     def _handle_event(self, event: LinkEvent) -> None:
         if isinstance(event, OwnershipStarted):
             self.workers[event.link] = self._create_worker(event.owned)
@@ -252,8 +245,4 @@ class LinkEvaluators(Generic[_Evaluator]):
             if isinstance(event, SensorsEdited):
                 worker.feed.wakeup.set()
             else:
-                worker.feed.add_records(event.records)
-                if self._screen_records and self._loop:
-                    if not self._unscreened:
-                        self._loop.call_soon(self._screen_feeds)
-                    self._unscreened[event.link] = worker
+                worker.add_records(event.records)

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from rokstad.arrays import FloatArray
+from rokstad.arrays import FloatArray, IntArray, allocation_free_kernel, exact_kernel
 from rokstad.codec.packing import unpack_symbols
-from rokstad.codec.quantizer import reconstruct_runs
+from rokstad.codec.quantizer import INDEX_LIMIT, MISSING, compute_step_ratio
 from rokstad.protocol.records import Envelope, SymbolRecord
 
 # The records that alarms evaluate.
@@ -28,12 +28,12 @@ class ValueBatch(NamedTuple):
     offsets: list[int]
     values: FloatArray
 
-    def compute_extremes(self, *, ignores_nan: bool) -> tuple[list[float], list[float]]:
-        """Return each run's minimum and maximum. Unless `ignores_nan`, one NaN makes both NaN."""
-        offsets = np.array(self.offsets)
-        lower, upper = (np.fmin, np.fmax) if ignores_nan else (np.minimum, np.maximum)
-        minima, maxima = lower.reduceat(self.values, offsets), upper.reduceat(self.values, offsets)
-        return minima.tolist(), maxima.tolist()
+    def compute_extremes(self) -> list[list[float]]:
+        """Return each run's minimum and maximum, which omit NaN, and its number of NaNs."""
+        extremes = np.empty((len(self.offsets), 3))
+        _fill_extremes(np.array([*self.offsets, len(self.values)]), self.values, extremes)
+        rows: list[list[float]] = extremes.tolist()
+        return rows
 
 
 def decode_blocks(blocks: Sequence[SymbolRecord], error_bounds: Sequence[float]) -> ValueBatch:
@@ -44,5 +44,33 @@ def decode_blocks(blocks: Sequence[SymbolRecord], error_bounds: Sequence[float])
     symbols = unpack_symbols([each.payload for each in blocks])
     if len(symbols) != second_count:
         raise ValueError(f"blocks of {second_count} seconds have {len(symbols)} symbols")
-    values = reconstruct_runs(symbols, error_bounds, lengths)
+    runs = [
+        (length, *compute_step_ratio(bound))
+        for length, bound in zip(lengths, error_bounds, strict=True)
+    ]
+    _scale_runs(np.array(runs), symbols, values := symbols.view(np.float64))
     return ValueBatch([each.stream_id for each in blocks], starts, ends, offsets, values)
+
+
+@exact_kernel
+def _scale_runs(runs: FloatArray, symbols: IntArray, values: FloatArray) -> None:
+    """Apply `reconstruct_values` in place. A row of `runs` is a length and a step's ratio."""
+    end = 0
+    for run in range(len(runs)):
+        start, end = end, end + int(runs[run, 0])
+        for index in range(start, end):
+            if -INDEX_LIMIT < symbols[index] < INDEX_LIMIT:
+                values[index] = symbols[index] * runs[run, 1] / runs[run, 2]
+            elif symbols[index] == MISSING:
+                values[index] = np.nan
+
+
+@allocation_free_kernel
+def _fill_extremes(edges: IntArray, values: FloatArray, extremes: FloatArray) -> None:
+    for run in range(len(extremes)):
+        minimum, maximum, nan_count = np.inf, -np.inf, 0
+        for value in values[edges[run] : edges[run + 1]]:
+            minimum = value if value < minimum else minimum
+            maximum = value if value > maximum else maximum
+            nan_count += np.isnan(value)
+        extremes[run, 0], extremes[run, 1], extremes[run, 2] = minimum, maximum, nan_count

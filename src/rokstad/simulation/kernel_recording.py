@@ -9,6 +9,7 @@ from numba.core.dispatcher import Dispatcher
 
 from rokstad.codec.hash_tree import Layout
 from rokstad.codec.lanes import Lanes
+from rokstad.codec.packing import find_symbol_range
 from rokstad.drift.warm_up import call_drift_kernels
 from rokstad.formats.scenario import RadioSettings
 from rokstad.kernel_loading import SIGNATURE_PATH, call_with_cached_kernels, encode_type
@@ -31,6 +32,7 @@ def call_kernels() -> None:
     """Simulate a small link until its model has settled, which calls every kernel of a link."""
     _simulate_link()
     call_drift_kernels()
+    find_symbol_range(b"")
     call_reduction_kernels()
 
 

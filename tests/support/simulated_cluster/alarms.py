@@ -17,7 +17,7 @@ from rokstad.alarms.settings import AlarmSettings
 from rokstad.delivery.selection import Selection
 from rokstad.errors import UnavailableError
 from rokstad.formats.scenario import RadioSettings
-from rokstad.node.alarms.worker import LinkWorker, WorkerResources, screen_records
+from rokstad.node.alarms.worker import LinkWorker, WorkerResources
 from rokstad.node.link_evaluation import LinkEvaluators
 from rokstad.notifications.dispatcher_pool import DispatcherPool
 from rokstad.notifications.senders import DeferralError, NotificationError, RefusalError
@@ -134,8 +134,7 @@ class AlarmNode(SimulatedNode):
             lambda _: [],
             {},
         )
-        create_worker = partial(LinkWorker, resources)
-        self.evaluators = LinkEvaluators(self, self._data_plane, create_worker, screen_records)
+        self.evaluators = LinkEvaluators(self, self._data_plane, partial(LinkWorker, resources))
         self._task = self.loop.create_task(self.evaluators.run())
 
     def kill_process(self):

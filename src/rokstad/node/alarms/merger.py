@@ -19,7 +19,7 @@ from rokstad.node.reading_feed import ReadingFeed
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps
-from rokstad.protocol.records import ChunkHeader, NewestReading
+from rokstad.protocol.records import ChunkHeader, SymbolRecord
 from rokstad.series.register import get_installed_range
 from rokstad.storage.store import Store
 
@@ -83,7 +83,7 @@ class BranchMerger:
             await asyncio.sleep(_POLL_SECONDS)
         self._discard_branch()
 
-    def list_readings(self, sensors: Sequence[SensorInfo]) -> list[NewestReading]:
+    def list_readings(self, sensors: Sequence[SensorInfo]) -> list[SymbolRecord]:
         """Return the readings that have caused the loaded branch's events, and have no block."""
         covered = self._owned.summary.covered
         return [
@@ -91,8 +91,8 @@ class BranchMerger:
             for event in self._branch.events.values()
             if (reading := event.reading)
             and reading.stream_id < len(sensors)
-            and get_installed_range(sensors[reading.stream_id])[0] <= reading.second
-            and reading.second < self._feed.get_series_end(reading.stream_id)
+            and get_installed_range(sensors[reading.stream_id])[0] <= reading.start
+            and reading.end <= self._feed.get_series_end(reading.stream_id)
             and find_gaps(covered.get(reading.stream_id, ()), reading.start, reading.end)
         ]
 

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
-from itertools import compress, islice
+from itertools import compress
 from typing import Any
 
 from rokstad.alarms.conditions import AlarmCondition, continue_link_alarm
@@ -32,7 +32,7 @@ from rokstad.delivery.serving.service import DeliveryService
 from rokstad.errors import UnavailableError
 from rokstad.node.alarms.sites import SiteMonitor
 from rokstad.node.alarms.watchdog import LinkWatchdog
-from rokstad.node.alarms.worker import ConditionSource, LinkWorker, WorkerResources, screen_records
+from rokstad.node.alarms.worker import ConditionSource, LinkWorker, WorkerResources
 from rokstad.node.link_evaluation import LinkEvaluators
 from rokstad.notifications.dispatcher_pool import DispatcherPool
 from rokstad.notifications.mailer import Mailer
@@ -58,8 +58,7 @@ class AlarmService:
             context, data_plane, self.settings, dispatchers,
             self._estimate_second, self._list_failures, self._sources,
         )  # fmt: skip
-        create_worker = partial(LinkWorker, resources)
-        self._evaluators = LinkEvaluators(context, data_plane, create_worker, screen_records)
+        self._evaluators = LinkEvaluators(context, data_plane, partial(LinkWorker, resources))
         self.workers = self._evaluators.workers
         self._failure_checks: list[Callable[[Iterable[str]], str | None]] = []
         self.watch_evaluators("alarms", self._evaluators)
@@ -114,9 +113,11 @@ class AlarmService:
         )
 
     def _find_down_sites(self, owned: OwnedLink) -> list[AlarmCondition] | None:
+        if owned.link != next(iter(self._context.configuration.links)):
+            return []
         table = self.workers[owned.link].state.table
         active = table.find_active_alarm(LINK_ADDRESS, "site_unavailable")
-        return self._sites.get_conditions(owned.link, self._estimate_second(owned), active)
+        return self._sites.get_conditions(self._estimate_second(owned), active)
 
     def _wake_workers(self) -> None:
         for worker in self.workers.values():
@@ -134,13 +135,11 @@ class AlarmService:
         return self._delivery.served.links[owned.link].estimate_second()
 
     def _list_failures(self, owned: OwnedLink) -> list[AlarmCondition]:
-        messages = filter(None, (check([owned.link]) for check in self._failure_checks))
-        return [
-            AlarmCondition(
-                LINK_ADDRESS, self._estimate_second(owned), f"{self._context.name} {message}"
-            )
-            for message in islice(messages, 1)
-        ]
+        for check in self._failure_checks:
+            if message := check([owned.link]):
+                second = self._estimate_second(owned)
+                return [AlarmCondition(LINK_ADDRESS, second, f"{self._context.name} {message}")]
+        return []
 
     async def _handle_request(self, request: Request) -> Response[object]:
         operation = request.operation

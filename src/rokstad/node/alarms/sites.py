@@ -21,12 +21,8 @@ class SiteMonitor:
         self._down_times: dict[str, float] = {}
         context.add_listener(self._update_down_times)
 
-    def get_conditions(
-        self, link: str, second: int, active: Alarm | None
-    ) -> list[AlarmCondition] | None:
-        """Return the alarm conditions of `link` at link time `second`, or None if uncertain."""
-        if link != next(iter(self._context.configuration.links)):
-            return []
+    def get_conditions(self, second: int, active: Alarm | None) -> list[AlarmCondition] | None:
+        """Return the alarm conditions at that link's time `second`, or None if uncertain."""
         self._update_down_times()
         if not (self._context.has_lease() and self._context.name in self._context.live_nodes):
             return None

@@ -22,6 +22,7 @@ from rokstad.alarms.monitor import LinkMonitor
 from rokstad.alarms.moves import StateTransfer, TransferRequest
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.rules import Rule, find_matched_scopes
+from rokstad.alarms.screening import RecordScreen
 from rokstad.alarms.settings import AlarmSettingsHandle
 from rokstad.alarms.state import CHECKPOINT_KEY, LinkAlarmState
 from rokstad.alarms.triggers import compute_critical_indices, resolve_link_triggers
@@ -34,7 +35,6 @@ from rokstad.node.alarms.link_clock import LinkTimeEstimator
 from rokstad.node.alarms.log_reader import LogReader
 from rokstad.node.alarms.merger import BranchMerger
 from rokstad.node.alarms.moves import TransferFetcher
-from rokstad.node.alarms.screening import FeedScreen, screen_feeds
 from rokstad.node.clocks import vote_link_time
 from rokstad.node.link_evaluation import LinkEvaluator
 from rokstad.notifications.dispatcher_pool import DispatcherPool
@@ -44,6 +44,7 @@ from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.rates import Limits
+from rokstad.protocol.records import Record
 from rokstad.storage.coverage import MIN_SECOND
 
 # Returns all current instances of a condition on a link, or None while they are unknown.
@@ -83,20 +84,24 @@ class LinkWorker(LinkEvaluator):
         self._time_estimator = LinkTimeEstimator(resources.context, owned.link)
         # The inventory and the rules that the monitor has.
         self._inputs: tuple[Sequence[SensorInfo], Sequence[Rule]] | None = None
-        self.screen = FeedScreen(self.feed)
+        # So many records at the start of the feed's queue have passed the screen.
+        self._screen, self._screened_count = RecordScreen(), 0
         # The conditions that the last step has applied, and those that the next one is to apply.
         self._conditions: _Conditions = [], []
         self._polled_conditions: _Conditions | None = None
         # The monotonic time from which a timeout, a shelf or a move needs a step at each tick.
         self._due_time = -math.inf
 
+    def add_records(self, records: Sequence[Record]) -> None:
+        """Request a step, unless `records` can wait for the periodic one."""
+        self.feed.add_records(records)
+        if self.is_idle and not (self.feed.is_behind or self._screen.may_cause_event(records)):
+            self._screened_count = len(self.feed.queue)
+        else:
+            self.feed.wakeup.set()
+
     def needs_step(self) -> bool:
-        if (
-            super().needs_step()
-            or self.screen.has_unscreened_records
-            or self.committer.has_changes
-            or time.monotonic() >= self._due_time
-        ):
+        if super().needs_step() or self.committer.has_changes or time.monotonic() >= self._due_time:
             return True
         # A source may report a condition only once.
         if (conditions := self._poll_conditions()) != self._conditions:
@@ -198,7 +203,7 @@ class LinkWorker(LinkEvaluator):
     def _discard_state(self) -> None:
         super()._discard_state()
         self.committer.is_closed = True
-        self.screen.clear_ranges()
+        self._screen = RecordScreen()
 
     async def _evaluate_readings(self) -> bool:
         self._due_time = -math.inf
@@ -207,7 +212,7 @@ class LinkWorker(LinkEvaluator):
         monitor, feed, owned = await self._update_monitor(), self.feed, self.owned
         is_deferred = self._merger.poll_deferral()
         feed.is_behind &= not is_deferred
-        self.screen.clear_ranges()
+        self._screen, self._screened_count = RecordScreen(), 0
         records, is_behind = feed.take_records(), feed.is_behind
         stored, has_more = await feed.read_missed_blocks(monitor.find_unevaluated_ranges)
         feed.is_behind |= is_deferred
@@ -258,8 +263,7 @@ class LinkWorker(LinkEvaluator):
             await self._merge_branch()
         with self._merger.omit_repeats():
             self._acknowledgements.restore_acknowledgements(self.state)
-        watched_addresses = monitor.find_watched_addresses()
-        self.screen.set_ranges(self._get_sensors(), monitor.get_normal_ranges(), watched_addresses)
+        self._screen = monitor.create_screen()
         self._due_time = due_time if self._merger.is_idle else -math.inf
         return not has_more
 
@@ -302,8 +306,9 @@ class LinkWorker(LinkEvaluator):
             return monitor
         if monitor:
             # These have arrived under the former rules.
+            records, self._screened_count = self.feed.take_records(self._screened_count), 0
             with self._merger.omit_repeats():
-                monitor.evaluate_blocks(self.screen.take_screened_records(), now=time.time())
+                monitor.evaluate_blocks(records, now=time.time())
         update, starts = await self.prepare_update(inputs[1]), self.owned.summary.series_starts
         with self._merger.omit_repeats():
             if monitor:
@@ -378,14 +383,3 @@ class LinkWorker(LinkEvaluator):
                 acknowledged_by=alarm.acknowledged_by,
                 comment=alarm.comment,
             )
-
-
-def screen_records(workers: Iterable[LinkWorker]) -> None:
-    """Request a step of those `workers` whose new records may cause an event."""
-    screens = []
-    for worker in workers:
-        if worker.is_idle and not worker.feed.is_behind:
-            screens.append(worker.screen)
-        else:
-            worker.feed.wakeup.set()
-    screen_feeds(screens)
