@@ -21,8 +21,8 @@ from tests.support.link import LINK, LinkRun, create_values
 )
 def test_backlog_is_not_dearer_and_drains(sensor_count, budget, options):
     values, events = create_values(sensor_count, 1500), [RadioOutage(LINK, 400, 200)]
-    # Two runs meet different bursts, which change their ratio of bytes by about 8%.
-    seeds = range(1, 5 if "burst_seconds" in options else 2)
+    # Two runs meet different losses, which change their ratio of bytes by up to 12%.
+    seeds = range(1, 4 if "loss" in options else 2)
     byte_counts, ages = [], []
     for radio in (RadioSettings(each, **options) for each in (budget, 4 * budget)):
         runs = [
