@@ -218,7 +218,6 @@ def start_sensor(
         installation,
         random.SystemRandom(),
         may_reassign=reassign_flash,
-        start_us=start_us,
     ) as opened_flash:
         drive_sensor(
             settings.provisioning,

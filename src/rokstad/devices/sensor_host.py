@@ -24,12 +24,11 @@ from rokstad.devices.sample_input import ReadSample
 from rokstad.devices.unverified_samples import MAX_REPEATED_SECONDS, UnverifiedSamples
 from rokstad.errors import RokstadError
 from rokstad.protocol.link import MICROSECONDS, Packet
-from rokstad.protocol.reports import BOOT_ID_BITS
 from rokstad.protocol.schedule import Airtime
+from rokstad.sensor.admission import State
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.flash import LINK_CLOCK_ID, Flash
 from rokstad.sensor.provisioning import Provisioning
-from rokstad.sensor.settings import Admission
 
 # The limit of the beacons that wait for their time on air. The oldest is dropped first.
 _MAX_PENDING_BEACONS = 64
@@ -64,7 +63,7 @@ class SensorHost:
         get_arrival_us: Callable[[], float] = lambda: math.inf,
         poll_input: Callable[[], object] = lambda: None,
     ) -> None:
-        self._sensor = Sensor(provisioning, flash, rng.getrandbits(BOOT_ID_BITS))
+        self._sensor = Sensor(provisioning, flash)
         self._flash = flash
         self._read_sample, self._get_arrival_us = read_sample, get_arrival_us
         self._poll_input = poll_input
@@ -89,14 +88,11 @@ class SensorHost:
             self._phase_us = mark.shift_seconds * MICROSECONDS - mark.offset_us
         if flash.clock_id == clock_id:
             self._unverified.record_stall(flash.get_end() - 1, self._local_second + 1)
-        # No collector has readings of a reassigned flash's new address before it has settings.
-        if flash.settings or not flash.is_reassigned:
-            self._sensor.doubt_downtime()
 
     @property
     def is_displaced(self) -> bool:
         """Whether the collector stores another device's readings for this address."""
-        return self._sensor.settings.admission is Admission.DISPLACED
+        return self._sensor.admission.state is State.DISPLACED
 
     @property
     def is_finished(self) -> bool:

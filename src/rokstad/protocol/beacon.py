@@ -2,20 +2,21 @@
 
 import hmac
 import struct
-import zlib
 from collections.abc import Iterator
+from typing import get_args
 
 import msgspec
 
 from rokstad.codec.tags import compute_tag
 from rokstad.protocol import fields
 from rokstad.protocol.bits import BitReader, BitWriter, MalformedPacketError
-from rokstad.protocol.grants import BLOCK_KINDS, Grant, GrantCoder
+from rokstad.protocol.grants import RANGE_KINDS, Grant, GrantCoder
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.link import MAX_BYTES_PER_SECOND, MICROSECONDS
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import Coding, Epoch, Limits, Rate, RateVersion, Session, StandingGrant
 from rokstad.protocol.schedule import MAX_FRAME_SECONDS, Airtime, Rotation
+from rokstad.protocol.streams import STREAM_ID_BITS, UNKNOWN_TIME_ERROR
 
 # The length of a beacon's MAC.
 MAC_BYTES = 4
@@ -25,35 +26,21 @@ MAX_COPY_COUNT = 6
 EMPTY_BEACON_BYTES = 5
 # A sync beacon of this size has room for its header.
 SYNC_BEACON_BYTES = 20
-# The length of an admission token.
-TOKEN_BITS = 32
+# An admission names a stream by this many low bits of its id.
+ADMISSION_BITS = 24
 # The width of a bias group.
 BIAS_GROUP_BITS = 2
 # A bias is a multiple of this.
 BIAS_UNIT_BITS = 2
-# The width of an admission id.
-_ADMISSION_ID_BITS = 32
 # The width of a standing grant's start.
 _START_BITS = 10
-_CONTEXT = struct.Struct(">qIIQQ")
-
-
-class Token(msgspec.Struct, frozen=True, gc=False):
-    """Admits the one device that computes the same `value`, in a `generation` of the epoch."""
-
-    generation: int
-    value: int
-
-
-def compute_admission_id(epoch: Epoch, generation: int) -> int:
-    """Return the odd number that names a session in the rates of the devices that it admits."""
-    return zlib.crc32(pack_context(0, Session(epoch, generation, 0))) | 1
+_CONTEXT = struct.Struct(">qIIQII")
 
 
 class RateCommand(msgspec.Struct, frozen=True, gc=False):
     """The next rate of the sensor at `address`. It has a `grant` if it has a `coding`.
 
-    `limits` of None stay as they are, and so does the admission without a `token`.
+    `limits` of None stay as they are.
     """
 
     address: int
@@ -61,16 +48,11 @@ class RateCommand(msgspec.Struct, frozen=True, gc=False):
     coding: Coding | None
     grant: StandingGrant | None = None
     limits: Limits | None = None
-    token: Token | None = None
 
     def apply_to(self, rate: Rate) -> Rate:
         """Return the rate that follows `rate`."""
-        admission_id, limits = rate.admission_id, self.limits or rate.limits
-        if self.token:
-            admission_id = compute_admission_id(self.version.epoch, self.token.generation)
-        return Rate(
-            self.version, self.coding, grant=self.grant, limits=limits, admission_id=admission_id
-        )
+        limits = self.limits or rate.limits
+        return Rate(self.version, self.coding, grant=self.grant, limits=limits, is_commanded=1)
 
 
 class Bias(msgspec.Struct, frozen=True, gc=False):
@@ -81,10 +63,15 @@ class Bias(msgspec.Struct, frozen=True, gc=False):
 
 
 class Acknowledgement(msgspec.Struct, frozen=True):
-    """Every reading before `until` is saved, for the admitted sensors in the address `ranges`."""
+    """Renews the admissions at the address `ranges`, and says that all before `until` is saved.
 
-    until: int
+    None of those addresses has had another stream from the beacon of `since` on. So it applies to
+    the devices that were confirmed by that or a later beacon, or without `since` by any.
+    """
+
+    until: int | None
     ranges: tuple[Range, ...]
+    since: int | None = None
 
 
 class AlertAcknowledgement(msgspec.Struct, frozen=True, gc=False):
@@ -94,16 +81,30 @@ class AlertAcknowledgement(msgspec.Struct, frozen=True, gc=False):
     second: int
 
 
-class Renewal(msgspec.Struct, frozen=True):
-    """At the address `ranges`, admits the devices with `admission_id`, and displaces all others."""
+class Admission(msgspec.Struct, frozen=True, gc=False):
+    """Admits the device whose newest stream's id ends with `id_bits`, and displaces any other.
 
-    admission_id: int
-    ranges: tuple[Range, ...]
+    If it `is_provisional`, as an edge's is, no acknowledgement follows from it.
+    """
+
+    address: int
+    id_bits: int
+    is_provisional: bool = False
 
 
-Announcement = RateCommand | Bias | Acknowledgement | AlertAcknowledgement | Renewal
+class BranchAcknowledgement(msgspec.Struct, frozen=True, gc=False):
+    """Every reading before `until` is saved, for the device whose newest stream is `stream_id`."""
+
+    address: int
+    stream_id: int
+    until: int
+
+
+Announcement = (
+    RateCommand | Bias | Acknowledgement | AlertAcknowledgement | Admission | BranchAcknowledgement
+)
 # By unary code, from 1. Code 0 ends the announcements.
-_ANNOUNCEMENT_TYPES = (RateCommand, Bias, Acknowledgement, AlertAcknowledgement, Renewal)
+_ANNOUNCEMENT_TYPES = get_args(Announcement)
 
 
 class Beacon(msgspec.Struct, frozen=True):
@@ -137,7 +138,7 @@ class Beacon(msgspec.Struct, frozen=True):
         cursors = self.list_grantable_starts(size, airtime, MAX_FRAME_SECONDS)
         for grant in self.grants:
             start_us = cursors[grant.delay]
-            if grant.terms.kind in BLOCK_KINDS:
+            if grant.terms.kind in RANGE_KINDS:
                 start_us = max(start_us, airtime.get_ready_time(grant.end))
             end_us = start_us + airtime.get_cell(grant.size)
             if end_us <= (self.second + grant.delay + 1) * MICROSECONDS:
@@ -147,10 +148,8 @@ class Beacon(msgspec.Struct, frozen=True):
 
 def pack_context(second: int, session: Session) -> bytes:
     """Return the bytes that bind a MAC to one beacon."""
-    epoch = session.epoch
-    return _CONTEXT.pack(
-        second, epoch.number, epoch.nonce, session.generation, session.sensor_count
-    )
+    epoch, generation, sensor_count, time_error = session
+    return _CONTEXT.pack(second, epoch.number, epoch.nonce, generation, time_error, sensor_count)
 
 
 def _compute_mac(key: bytes, second: int, session: Session, body: bytes) -> bytes:
@@ -171,6 +170,7 @@ def write_beacon(beacon: Beacon, rotation: Rotation) -> BitWriter:
         fields.write_epoch(writer, session.epoch)
         writer.write_number(session.generation)
         writer.write_number(session.sensor_count - 1, 5)
+        writer.write_number(session.time_error)
     writer.write_bits(beacon.renews_lease, 1)
     writer.write_unary(beacon.copy_count - 1, MAX_COPY_COUNT - 1)
     writer.write_bits(beacon.copy_index, (beacon.copy_count - 1).bit_length())
@@ -185,23 +185,29 @@ def write_beacon(beacon: Beacon, rotation: Rotation) -> BitWriter:
 def write_announcement(writer: BitWriter, item: Announcement, beacon: Beacon) -> None:
     """Append one announcement of `beacon`."""
     writer.write_unary(_ANNOUNCEMENT_TYPES.index(type(item)) + 1, len(_ANNOUNCEMENT_TYPES))
+    if not isinstance(item, Bias | Acknowledgement):
+        writer.write_bits(item.address, _get_address_bits(beacon.session))
     match item:
         case RateCommand():
-            writer.write_bits(item.address, _get_address_bits(beacon.session))
             _write_command(writer, item)
         case Bias():
             writer.write_bits(item.group, BIAS_GROUP_BITS)
             writer.write_signed(item.bit_count // BIAS_UNIT_BITS, 2)
         case Acknowledgement():
-            writer.write_number(beacon.second - item.until, 7)
+            for second in item.since, item.until:
+                writer.write_bits(second is not None, 1)
+                if second is not None:
+                    writer.write_number(beacon.second - second, 7)
+            is_for_all = item.ranges == ((0, beacon.session.sensor_count),)
+            fields.write_ranges(writer, () if is_for_all else item.ranges)
         case AlertAcknowledgement():
-            writer.write_bits(item.address, _get_address_bits(beacon.session))
             writer.write_number(beacon.second - item.second, 2)
-        case Renewal():
-            writer.write_bits(item.admission_id, _ADMISSION_ID_BITS)
-    if isinstance(item, Acknowledgement | Renewal):
-        is_for_all = item.ranges == ((0, beacon.session.sensor_count),)
-        fields.write_ranges(writer, () if is_for_all else item.ranges)
+        case Admission():
+            writer.write_bits(item.id_bits, ADMISSION_BITS)
+            writer.write_bits(item.is_provisional, 1)
+        case BranchAcknowledgement():
+            writer.write_bits(item.stream_id, STREAM_ID_BITS)
+            writer.write_number(beacon.second - item.until, 7)
 
 
 def _write_command(writer: BitWriter, command: RateCommand) -> None:
@@ -213,10 +219,7 @@ def _write_command(writer: BitWriter, command: RateCommand) -> None:
         writer.write_bits(grant.start_ms, _START_BITS)
         writer.write_number(grant.size - fields.get_min_packet_size(command.coding.tag_bits), 4)
         writer.write_bits(grant.bias_group, BIAS_GROUP_BITS)
-    writer.write_unary(bool(command.token) + 2 * bool(command.limits), 3)
-    if command.token:
-        writer.write_number(command.token.generation)
-        writer.write_bits(command.token.value, TOKEN_BITS)
+    writer.write_bits(bool(command.limits), 1)
     for limit in command.limits or ():
         writer.write_bits(limit is not None, 1)
         if limit is not None:
@@ -246,8 +249,10 @@ def decode_beacon(
     try:
         if is_sync := bool(reader.read_bits(1)):
             second, epoch = fields.read_second(reader), fields.read_epoch(reader)
-            session = Session(epoch, reader.read_number(), reader.read_number(5) + 1)
-            fields.validate_field("sensor_count", session.sensor_count, 1, MAX_LINK_ADDRESSES)
+            generation, sensor_count = reader.read_number(), reader.read_number(5) + 1
+            session = Session(epoch, generation, sensor_count, reader.read_number())
+            fields.validate_field("sensor_count", sensor_count, 1, MAX_LINK_ADDRESSES)
+            fields.validate_field("time_error", session.time_error, 0, UNKNOWN_TIME_ERROR)
         if not hmac.compare_digest(mac, _compute_mac(key, second, session, body)):
             return None
         renews_lease, copy_count = reader.read_bits(1), reader.read_unary(MAX_COPY_COUNT - 1) + 1
@@ -270,29 +275,30 @@ def _read_announcement(reader: BitReader, beacon: Beacon) -> Announcement | None
         fields.validate_field("bias", units, -MAX_BYTES_PER_SECOND)
         return Bias(group, BIAS_UNIT_BITS * units)
     if item_type is Acknowledgement:
-        until = beacon.second - reader.read_number(7)
-        return Acknowledgement(until, fields.read_ranges(reader) or all_addresses)
-    if item_type is Renewal:
-        admission_id = reader.read_bits(_ADMISSION_ID_BITS)
-        return Renewal(admission_id, fields.read_ranges(reader) or all_addresses)
+        since, until = (
+            beacon.second - reader.read_number(7) if reader.read_bits(1) else None for _ in "su"
+        )
+        return Acknowledgement(until, fields.read_ranges(reader) or all_addresses, since)
     address = reader.read_bits(_get_address_bits(session))
     if item_type is AlertAcknowledgement:
         return AlertAcknowledgement(address, beacon.second - reader.read_number(2))
+    if item_type is Admission:
+        return Admission(address, reader.read_bits(ADMISSION_BITS), bool(reader.read_bits(1)))
+    if item_type is BranchAcknowledgement:
+        stream_id = reader.read_bits(STREAM_ID_BITS)
+        return BranchAcknowledgement(address, stream_id, beacon.second - reader.read_number(7))
     return _read_command(reader, address, session.epoch)
 
 
 def _read_command(reader: BitReader, address: int, epoch: Epoch) -> RateCommand:
     version, coding = RateVersion(epoch, reader.read_number(2)), fields.read_coding(reader)
-    grant = token = limits = None
+    grant = limits = None
     if coding:
         start_ms = fields.validate_field("start_ms", reader.read_bits(_START_BITS), 0, 999)
         size = fields.get_min_packet_size(coding.tag_bits) + reader.read_number(4)
         fields.validate_field("size", size, 1)
         grant = StandingGrant(start_ms, size, reader.read_bits(BIAS_GROUP_BITS))
-    has_limits, has_token = divmod(reader.read_unary(3), 2)
-    if has_token:
-        token = Token(reader.read_number(), reader.read_bits(TOKEN_BITS))
-    if has_limits:
+    if reader.read_bits(1):
         low, high = (fields.read_symbol(reader) if reader.read_bits(1) else None for _ in "lh")
         limits = low, high
-    return RateCommand(address, version, coding, grant, limits, token)
+    return RateCommand(address, version, coding, grant, limits)

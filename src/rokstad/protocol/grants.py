@@ -58,13 +58,17 @@ class GrantKind(enum.IntEnum):
     INTRODUCTION = 6
     CALL = 7
     NEWEST_REPORT = 8
-    SERIES_REPORT = 9
-    # A series report that a device sends only half of the time, so that each of two is heard.
+    # Only a device that is not admitted sends it.
+    STREAM_REPORT = 9
+    # A stream report that any device sends half of the time, so that each of two is heard.
     IDENTITY_REPORT = 10
     RATE_REPORT = 11
-    # A cell that all displaced devices share, whatever their addresses.
+    # A cell that all unreported and displaced devices share, whatever their addresses.
     CLAIM = 12
     ENVELOPE = 13
+    BOUNDS_REPORT = 15
+    # A message of a device that does not supply the series.
+    BRANCH = 16
 
 
 # These kinds are answered with the first packet of a block.
@@ -76,12 +80,19 @@ FIRST_PACKET_MODES = {
     GrantKind.INTRODUCTION: Mode.SELF_CONTAINED,
 }
 BLOCK_KINDS = frozenset((*FIRST_PACKET_MODES, GrantKind.INCREMENT, GrantKind.FRAGMENT))
+RANGE_KINDS = BLOCK_KINDS | {GrantKind.BRANCH}
+STREAM_KINDS = frozenset((GrantKind.STREAM_REPORT, GrantKind.IDENTITY_REPORT))
+# Only a device whose newest stream's id ends with the grant's `offset` answers these.
+SELECTIVE_KINDS = frozenset((GrantKind.BOUNDS_REPORT, GrantKind.BRANCH))
+SELECTOR_BITS = 16
 FIXED_SIZES = {GrantKind.CALL: 1, GrantKind.CLAIM: CLAIM_BYTES}
 _TAGGED_KINDS = frozenset(GrantKind) - BLOCK_KINDS - FIXED_SIZES.keys()
-REPORT_KINDS = _TAGGED_KINDS - {GrantKind.ENVELOPE}
+REPORT_KINDS = _TAGGED_KINDS - {GrantKind.ENVELOPE, GrantKind.BRANCH}
 _TAG_MODES = FIRST_PACKET_MODES | dict.fromkeys(_TAGGED_KINDS, Mode.SELF_CONTAINED)
 # These kinds can have a trailer.
 TRAILER_KINDS = frozenset(FIRST_PACKET_MODES) - {GrantKind.INTRODUCTION}
+# The order of the exponential Golomb code of `offset`.
+_OFFSET_ORDERS = {GrantKind.FRAGMENT: 4} | dict.fromkeys(STREAM_KINDS, 0)
 # The code in place of a kind that changes the tag lengths.
 _TAG_BITS_CODE = 14
 
@@ -103,9 +114,10 @@ class Terms(NamedTuple):
 class Grant(msgspec.Struct, frozen=True, gc=False):
     """Airtime for up to `size` bytes, `delay` seconds after the start of the beacon's second.
 
-    Only the kinds of a block and an envelope have the seconds `[start, end)`, and only a fragment
-    has an `offset`. An envelope whose `end` is 0 ends at its cell's second. One that has `bounds`
-    omits the samples below the first of these symbols, and those above the second.
+    Only the `RANGE_KINDS` and an envelope have the seconds `[start, end)`. `offset` is a fragment's
+    first byte, a selector, or the depth of a reported stream below the newest. An envelope whose
+    `end` is 0 ends at its cell's second. One that has `bounds` omits the samples below the first
+    of these symbols, and those above the second.
     """
 
     address: int
@@ -176,7 +188,7 @@ class GrantCoder:
         """Return the position of `grant`, which must not decrease, and whether it has a range."""
         index, length = self._indices[grant.address], self._length
         phase = self._members[index][0]
-        if grant.terms.kind not in BLOCK_KINDS:
+        if grant.terms.kind not in RANGE_KINDS:
             return (self._second - phase) // length * self._count + index, False
         cycle, offset = divmod(phase - grant.end, length)
         return index - cycle * self._count, offset > 0 or grant.end - grant.start != length
@@ -239,8 +251,10 @@ class GrantCoder:
             self._range, self._lengths[key] = (grant.start, grant.end), grant.end - grant.start
         if has_own_profile:
             writer.write_bits(grant.terms.profile, _RANGE_PROFILE_BITS)
-        if terms.kind == GrantKind.FRAGMENT:
-            writer.write_number(grant.offset, 4)
+        if terms.kind in _OFFSET_ORDERS:
+            writer.write_number(grant.offset, _OFFSET_ORDERS[terms.kind])
+        elif terms.kind in SELECTIVE_KINDS:
+            writer.write_bits(grant.offset, SELECTOR_BITS)
         elif terms.kind == GrantKind.ENVELOPE:
             self._write_envelope(writer, grant)
         self._position, self._delay = position, grant.delay
@@ -271,10 +285,12 @@ class GrantCoder:
         address = self._members[self._position % self._count][1]
         if terms.kind == GrantKind.ENVELOPE:
             return self._read_envelope(reader, Grant(address, terms, size, delay=self._delay))
-        start, end = self._read_block(reader, key) if terms.kind in BLOCK_KINDS else (0, 0)
+        start, end = self._read_block(reader, key) if terms.kind in RANGE_KINDS else (0, 0)
         if _has_own_profile(terms, has_range):
             terms = terms._replace(profile=reader.read_bits(_RANGE_PROFILE_BITS))
-        offset = reader.read_number(4) if terms.kind == GrantKind.FRAGMENT else 0
+        offset = reader.read_bits(SELECTOR_BITS) if terms.kind in SELECTIVE_KINDS else 0
+        if terms.kind in _OFFSET_ORDERS:
+            offset = reader.read_number(_OFFSET_ORDERS[terms.kind])
         return Grant(address, terms, size, start, end, offset, self._delay)
 
     def _write_envelope(self, writer: BitWriter, grant: Grant) -> None:
@@ -332,7 +348,7 @@ class GrantCoder:
             for mode in Mode:
                 fields.write_tag_bits(writer, mode, self._tag_bits[mode])
         writer.write_number(kind, 1)
-        if kind in BLOCK_KINDS:
+        if kind in RANGE_KINDS:
             writer.write_bits(has_range, 1)
         if kind in TRAILER_KINDS:
             writer.write_bits(terms.has_trailer, 1)
@@ -351,7 +367,7 @@ class GrantCoder:
         while (code := reader.read_number(1)) == _TAG_BITS_CODE:
             self._tag_bits = [fields.read_tag_bits(reader, mode) for mode in Mode]
         kind = GrantKind(fields.validate_field("kind", code, 0, max(GrantKind)))
-        has_range = kind in BLOCK_KINDS and bool(reader.read_bits(1))
+        has_range = kind in RANGE_KINDS and bool(reader.read_bits(1))
         has_trailer = kind in TRAILER_KINDS and bool(reader.read_bits(1))
         profile = parameter = 0
         if kind == GrantKind.SYNDROME and not has_range:

@@ -11,7 +11,7 @@ Limits = tuple[int | None, int | None]
 NO_LIMITS: Limits = (None, None)
 # Stands for a missing limit in `pack_rate`.
 _NO_LIMIT = -(1 << 63)
-_RATE = struct.Struct(">IIQBIBBBiHIBqqI")
+_RATE = struct.Struct(">IIQBIBBBiHIBqq")
 
 
 class Epoch(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -22,14 +22,15 @@ class Epoch(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
 
 
 class Session(NamedTuple):
-    """What the beacons of one collector share. Each session renews the devices' admissions.
+    """What the beacons of one collector share.
 
-    `generation` counts the devices that have taken over an address within `epoch`.
+    `generation` is 0 except at an edge. `time_error` is that of link time, as in a stream.
     """
 
     epoch: Epoch
     generation: int
     sensor_count: int
+    time_error: int = 0
 
 
 class RateVersion(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -76,8 +77,8 @@ class StandingGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Rate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """All that the collector has told one sensor. It has both `coding` and `grant`, or neither.
 
-    `admission_id` names the session that admitted the device. It is 0 before that, and in the
-    stored rates of earlier radio formats.
+    `is_commanded` is not on air. It is 0 in a rate of which only the version is known, and in the
+    stored rates of radio formats 1 and 2, and otherwise any nonzero number.
     """
 
     version: RateVersion
@@ -86,7 +87,7 @@ class Rate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     slot_offset: int = 0
     grant: StandingGrant | None = None
     limits: Limits = NO_LIMITS
-    admission_id: int = 0
+    is_commanded: int = 0
 
 
 NO_EPOCH = Epoch(0, 0)
@@ -105,15 +106,15 @@ def pack_rate(rate: Rate) -> bytes:
         coding.mode, coding.size, coding.tag_bits, coding.profile,
         coding.activity_weight, coding.activity_offset,
         grant.start_ms, grant.size, grant.bias_group,
-        _NO_LIMIT if low is None else low, _NO_LIMIT if high is None else high, rate.admission_id,
+        _NO_LIMIT if low is None else low, _NO_LIMIT if high is None else high,
     )  # fmt: skip
 
 
 def unpack_rate(data: bytes) -> Rate:
-    """Return the rate that `pack_rate` turned into `data`."""
-    number, nonce, counter, mode, *values, low, high, admission_id = _RATE.unpack(data)
+    """Return the rate that `pack_rate` turned into the start of `data`."""
+    number, nonce, counter, mode, *values, low, high = _RATE.unpack_from(data)
     coding, grant = Coding(Mode(mode), *values[:5]), StandingGrant(*values[5:])
     limits = (None if low == _NO_LIMIT else low), (None if high == _NO_LIMIT else high)
     version = RateVersion(Epoch(number, nonce), counter)
-    rate = Rate(version, limits=limits, admission_id=admission_id)
+    rate = Rate(version, limits=limits, is_commanded=int(number > 0))
     return msgspec.structs.replace(rate, coding=coding, grant=grant) if grant.size else rate

@@ -7,6 +7,7 @@
 Each fits one packet. A report's tag binds it to the beacon that granted it.
 """
 
+import enum
 import struct
 import zlib
 
@@ -14,22 +15,21 @@ import msgspec
 
 from rokstad.codec.tags import compute_tag
 from rokstad.protocol import fields
-from rokstad.protocol.beacon import TOKEN_BITS, pack_context
+from rokstad.protocol.beacon import pack_context
 from rokstad.protocol.bits import BitReader, BitWriter
-from rokstad.protocol.grants import CLAIM_BYTES, GrantKind, Terms
+from rokstad.protocol.grants import CLAIM_BYTES, STREAM_KINDS, GrantKind, Terms
 from rokstad.protocol.rates import Rate, RateVersion, Session, pack_rate
-from rokstad.protocol.uplink import SERIES_ID_BYTES, Identity
+from rokstad.protocol.streams import (
+    NO_PARENT,
+    NONCE_BITS,
+    STREAM_ID_BITS,
+    UNKNOWN_TIME_ERROR,
+    StreamHeader,
+)
+from rokstad.protocol.uplink import Identity
 
 # The `next_second` of a sensor that has taken no sample.
 NEVER_SAMPLED = -(1 << 35)
-# The width of a boot id.
-BOOT_ID_BITS = 16
-# A copy of a flash replaces this many low bits of its series id, and keeps the others.
-COPY_ID_BITS = 16
-# Of those bits, this one is set if the flash has inherited samples of another address.
-REASSIGNED_MASK = 1
-# A grant for a series report with its `Origin` has room for a body of this many bits.
-ORIGIN_REPORT_BITS = 176
 # The width of a rate's digest.
 _DIGEST_BITS = 16
 # The tag length of an alert.
@@ -39,31 +39,29 @@ _ADDRESS_BITS = 12
 _READING = struct.Struct(">qq")
 
 
-class Origin(msgspec.Struct, frozen=True):
-    """The former series of a copied flash, and the second after its last sample in it."""
+class Parent(enum.IntEnum):
+    """What a flash has of a stream's parent."""
 
-    series_id: int
-    end: int
+    NONE = 0
+    # The flash has samples from before the stream.
+    HELD = 1
+    # Only the journal has it.
+    OVERWRITTEN = 2
+    UNKNOWN = 3
 
 
-class SeriesReport(msgspec.Struct, frozen=True):
-    """A device's series, its first timestamp, and the oldest one that its flash holds.
+class StreamReport(msgspec.Struct, frozen=True):
+    """One stream of a device. The report's tag covers the id of that stream."""
 
-    A copied or reassigned flash begins a new series, and has inherited any samples from
-    `oldest_second` to `first_second`. `boot_id` is random, and tells apart undetected copies.
-    """
+    header: StreamHeader
+    parent: Parent
 
-    series_id: int
+
+class BoundsReport(msgspec.Struct, frozen=True):
+    """A device's first timestamp, and the oldest one that its flash holds."""
+
     first_second: int
     oldest_second: int
-    boot_id: int = 0
-    is_displaced: bool = False
-    origin: Origin | None = None
-
-    @property
-    def start(self) -> int:
-        """The first second of the series or of its inherited samples."""
-        return min(self.first_second, self.oldest_second)
 
 
 class RateReport(msgspec.Struct, frozen=True):
@@ -80,12 +78,7 @@ class Reading(msgspec.Struct, frozen=True, gc=False):
     symbol: int
 
 
-Report = SeriesReport | RateReport | Reading
-
-
-def is_copy_id(series_id: int, other_id: int) -> bool:
-    """Return whether two series ids differ as those of copies of one flash do."""
-    return 0 < series_id ^ other_id < 1 << COPY_ID_BITS
+Report = StreamReport | BoundsReport | RateReport | Reading
 
 
 def create_rate_report(rate: Rate) -> RateReport:
@@ -95,15 +88,16 @@ def create_rate_report(rate: Rate) -> RateReport:
 
 def _write_report(writer: BitWriter, report: Report, second: int) -> BitWriter:
     match report:
-        case SeriesReport():
-            writer.write_bits(report.series_id, 8 * SERIES_ID_BYTES)
+        case StreamReport(header=header):
+            writer.write_bits(header.nonce, NONCE_BITS)
+            fields.write_symbol(writer, second - header.start)
+            writer.write_number(header.time_error)
+            writer.write_unary(report.parent, max(Parent))
+            if report.parent:
+                writer.write_bits(header.parent_id, STREAM_ID_BITS)
+        case BoundsReport():
             fields.write_symbol(writer, second - report.oldest_second)
             fields.write_symbol(writer, report.oldest_second - report.first_second)
-            writer.write_bits(report.boot_id, BOOT_ID_BITS)
-            writer.write_bits(report.is_displaced, 1)
-            if origin := report.origin:
-                writer.write_bits(origin.series_id ^ report.series_id, COPY_ID_BITS)
-                fields.write_symbol(writer, report.first_second - origin.end)
         case RateReport():
             fields.write_epoch(writer, report.version.epoch)
             writer.write_number(report.version.counter, 2)
@@ -139,16 +133,31 @@ def decode_report(payload: bytes, second: int, terms: Terms) -> tuple[int, Repor
         return tag, RateReport(version, reader.read_bits(_DIGEST_BITS))
     if terms.kind == GrantKind.NEWEST_REPORT:
         return tag, Reading(second - 1 - reader.read_number(), fields.read_symbol(reader))
-    series_id = fields.validate_field("series_id", reader.read_bits(8 * SERIES_ID_BYTES), 1, 2**32)
+    if terms.kind in STREAM_KINDS:
+        return tag, _read_stream_report(reader, second)
     oldest_second = second - fields.validate_field("age", fields.read_symbol(reader), 0, 2**36)
-    lost_count = fields.validate_field("lost_count", fields.read_symbol(reader), -(2**36), 2**36)
-    boot_id, is_displaced = reader.read_bits(BOOT_ID_BITS), bool(reader.read_bits(1))
-    first_second = oldest_second - lost_count
-    origin = None
-    if not reader.is_at_padding:
-        origin_id = series_id ^ reader.read_bits(COPY_ID_BITS)
-        origin = Origin(origin_id, first_second - fields.read_symbol(reader))
-    return tag, SeriesReport(series_id, first_second, oldest_second, boot_id, is_displaced, origin)
+    lost_count = fields.validate_field("lost_count", fields.read_symbol(reader), 0, 2**36)
+    return tag, BoundsReport(oldest_second - lost_count, oldest_second)
+
+
+def _read_stream_report(reader: BitReader, second: int) -> StreamReport:
+    nonce = reader.read_bits(NONCE_BITS)
+    start = second - fields.validate_field("age", fields.read_symbol(reader), -(2**36), 2**36)
+    time_error = fields.validate_field("time_error", reader.read_number(), 0, UNKNOWN_TIME_ERROR)
+    parent = Parent(reader.read_unary(max(Parent)))
+    parent_id = reader.read_bits(STREAM_ID_BITS) if parent else NO_PARENT
+    return StreamReport(StreamHeader(parent_id, nonce, start, time_error), parent)
+
+
+def encode_introduction(report: StreamReport, block_end: int) -> bytes:
+    """Return the bytes that precede the message of an introduction."""
+    return _write_report(BitWriter(), report, block_end).to_bytes()
+
+
+def decode_introduction(payload: bytes, block_end: int) -> tuple[StreamReport, int]:
+    """Return the unverified stream and its size in bytes. Raises MalformedPacketError."""
+    report = _read_stream_report(reader := BitReader(payload), block_end)
+    return report, len(payload) - reader.remaining_bits // 8
 
 
 def compute_alert_tag(identity: Identity, reading: Reading) -> int:
@@ -182,20 +191,16 @@ def decode_alert(payload: bytes, second: int) -> tuple[int, Reading]:
     return tag, Reading(second - age, symbol)
 
 
-def compute_token(identity: Identity, admission_id: int) -> int:
-    """Return the proof that the session `admission_id` stores the readings of this device."""
-    return identity.compute_tag(b"admit/5", admission_id.to_bytes(4), TOKEN_BITS)
-
-
 def encode_claim(address: int) -> bytes:
-    """Return the packet by which a displaced device asks to be identified."""
+    """Return the packet by which an unreported or displaced device asks to be identified."""
     return address.to_bytes(CLAIM_BYTES)
 
 
-def encode_presence(key: bytes, second: int, next_second: int, *, is_displaced: bool) -> bytes:
+def encode_presence(key: bytes, second: int, next_second: int, *, is_unknown: bool) -> bytes:
     """Return the byte that shows whether a series still ends at `next_second`.
 
-    It is too short to be authentic, so it only decides what the collector asks for next.
+    An unreported or displaced device `is_unknown`. The byte is too short to be authentic,
+    so it only decides what the collector asks for next.
     """
     digest = compute_tag(key, b"next/5", _READING.pack(second, min(next_second, second)), 7)
-    return bytes([digest << 1 | is_displaced])
+    return bytes([digest << 1 | is_unknown])

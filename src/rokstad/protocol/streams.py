@@ -9,6 +9,7 @@ of their branch, so a stored `(link, stream_id, second)` has one value, and a re
 
 import hashlib
 import struct
+from typing import NamedTuple
 
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 
@@ -16,6 +17,10 @@ from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 NO_PARENT = 0
 # A `time_error` of k bounds the error of the timestamps by 2**k seconds, except for this one.
 UNKNOWN_TIME_ERROR = 31
+# The width of a stream id.
+STREAM_ID_BITS = 32
+# The width of the random number that a device draws at each boot.
+NONCE_BITS = 24
 # The id of a branch is either its address, or at least this.
 MIN_BRANCH_ID = 1 << 62
 
@@ -29,6 +34,20 @@ def compute_stream_id(parent_id: int, nonce: int, start: int, time_error: int) -
     """
     message = _FIELDS.pack(parent_id, nonce, start, time_error)
     return int.from_bytes(hashlib.blake2s(message, digest_size=4).digest()) or 1
+
+
+class StreamHeader(NamedTuple):
+    """The fields of one stream. `start` is the end of its parent, or the flash's first second."""
+
+    parent_id: int
+    nonce: int
+    start: int
+    time_error: int
+
+    @property
+    def stream_id(self) -> int:
+        """The hash of the fields."""
+        return compute_stream_id(*self)
 
 
 def derive_branch_id(stream_id: int, address: int, index: int = 0) -> int:

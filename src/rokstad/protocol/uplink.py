@@ -3,7 +3,7 @@
     syndrome:            version bit | tag | lane 0
     message:             version bit | 0 | tag | body
     fragmented message:  version bit | 1 | tag | body size | padding | start of the body
-    introduction:        series id | message
+    introduction:        stream header | padding | message
     with a trailer:      trailer | syndrome or message
 
 A body is a self-contained block. Increments and fragments have no header. A trailer states the
@@ -26,10 +26,9 @@ from rokstad.protocol.grants import (
     Grant,
     GrantKind,
 )
-from rokstad.protocol.rates import NO_EPOCH, Coding, Rate, RateVersion, pack_rate
+from rokstad.protocol.rates import NO_EPOCH, Coding, Mode, Rate, RateVersion, pack_rate
+from rokstad.protocol.streams import STREAM_ID_BITS
 
-# The length of a series id.
-SERIES_ID_BYTES = 4
 # The fewest bits of lane 0 that an adaptive syndrome asks for.
 _MIN_LANE_BITS = 8
 # From this weight on, the activity also says where in the block the information is.
@@ -41,18 +40,18 @@ _TRAILER_LIMIT = 1 << 14
 
 
 class Identity(NamedTuple):
-    """One device: its sensor's key, and the random id of the series in its flash."""
+    """One device: its sensor's key, and the id of its newest stream, or 0."""
 
     key: bytes
-    series_id: int
+    stream_id: int
 
     def __repr__(self) -> str:
         """Omit the key, so that it cannot reach a log."""
-        return f"Identity(series_id={self.series_id})"
+        return f"Identity(stream_id={self.stream_id})"
 
     def compute_tag(self, purpose: bytes, message: bytes, bit_count: int) -> int:
         """Return a MAC that no other device with the same key would send."""
-        prefix = self.series_id.to_bytes(SERIES_ID_BYTES)
+        prefix = self.stream_id.to_bytes(STREAM_ID_BITS // 8)
         return compute_tag(self.key, purpose, prefix + message, bit_count)
 
 
@@ -111,11 +110,11 @@ def read_version_bit(payload: bytes) -> int:
 def get_granted_rate(grant: Grant, version_bit: int, prefix_size: int = 0) -> Rate:
     """Return the rate of a granted first packet. Only `version_bit` is of the sensor's own rate.
 
-    `prefix_size` is that of its series id or trailer.
+    `prefix_size` is that of its stream header or trailer.
     """
     kind, tag_bits, profile, parameter, _ = grant.terms
     weight = WEIGHT_UNIT * (kind == GrantKind.ADAPTIVE_SYNDROME)
-    mode, offset = FIRST_PACKET_MODES[kind], OFFSET_UNIT_BITS * parameter
+    mode, offset = FIRST_PACKET_MODES.get(kind, Mode.SELF_CONTAINED), OFFSET_UNIT_BITS * parameter
     coding = Coding(mode, grant.size - prefix_size, tag_bits, profile, weight, offset)
     return Rate(RateVersion(NO_EPOCH, version_bit), coding)
 

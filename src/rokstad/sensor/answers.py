@@ -1,53 +1,60 @@
 """Builds a sensor's uplink payloads from its flash."""
 
 import numpy as np
-from msgspec.structs import replace
 
 from rokstad.arrays import IntArray
 from rokstad.codec.hash_tree import Layout, encode_lane
 from rokstad.codec.quantizer import MISSING, OVERWRITTEN
 from rokstad.protocol import envelopes, reports, uplink
 from rokstad.protocol.bodies import encode_body
-from rokstad.protocol.grants import BLOCK_KINDS, FIRST_PACKET_MODES, REPORT_KINDS, Grant, GrantKind
+from rokstad.protocol.grants import (
+    RANGE_KINDS,
+    REPORT_KINDS,
+    STREAM_KINDS,
+    Grant,
+    GrantKind,
+    get_min_size,
+)
 from rokstad.protocol.rates import Mode, Rate
 from rokstad.sensor.flash import Flash
 from rokstad.sensor.provisioning import Provisioning
-from rokstad.sensor.settings import Admission, Settings
+from rokstad.sensor.settings import Settings
 
 
 class AnswerEncoder:
     """The payloads of one device."""
 
-    __slots__ = ("_boot_id", "_flash", "_provisioning", "identity")
+    __slots__ = ("_flash", "_provisioning", "identity")
 
-    def __init__(self, provisioning: Provisioning, flash: Flash, boot_id: int) -> None:
-        self._provisioning, self._flash, self._boot_id = provisioning, flash, boot_id
-        self.identity = uplink.Identity(provisioning.sensor_key, flash.series_id)
+    def __init__(self, provisioning: Provisioning, flash: Flash) -> None:
+        self._provisioning, self._flash = provisioning, flash
+        self.identity = uplink.Identity(provisioning.sensor_key, flash.stream_id)
 
     def draw_number(self, second: int, limit: int) -> int:
         """Return a number below `limit`, independently of other seconds and other devices."""
-        message = self._boot_id.to_bytes(2) + second.to_bytes(8, signed=True)
-        return self.identity.compute_tag(b"draw/5", message, 16) % limit
+        return self.identity.compute_tag(b"draw/5", second.to_bytes(8, signed=True), 16) % limit
 
     def encode_answer(self, grant: Grant, second: int, settings: Settings) -> bytes | None:
-        """Return the answer to a grant in the beacon of `second`."""
+        """Return the answer to a grant in the beacon of `second`, unless it does not exist."""
         kind = grant.terms.kind
         if kind == GrantKind.CLAIM:
             return reports.encode_claim(self._provisioning.address)
-        if kind in BLOCK_KINDS:
-            if (symbols := self._flash.read_block(grant.start, grant.end)) is not None:
-                return self._encode_granted_block(grant, second, symbols, settings.rate)
-            if kind not in FIRST_PACKET_MODES:
-                return None
-        elif kind == GrantKind.ENVELOPE:
-            if payload := self._encode_envelope(grant, second, settings):
-                return payload
-        elif kind in REPORT_KINDS and (payload := self._encode_report(grant, second, settings)):
-            return payload
-        bounds, is_displaced = self._flash.bounds, settings.admission == Admission.DISPLACED
+        if kind == GrantKind.ENVELOPE:
+            return self._encode_envelope(grant, second, settings)
+        if kind in REPORT_KINDS:
+            return self._encode_report(grant, second, settings)
+        if kind not in RANGE_KINDS:
+            return None
+        if (symbols := self._flash.read_block(grant.start, grant.end)) is None:
+            return None
+        return self._encode_granted_block(grant, second, symbols, settings.rate)
+
+    def encode_presence(self, second: int, *, is_unknown: bool) -> bytes:
+        """Return the presence byte for the beacon of `second`."""
+        bounds = self._flash.bounds
         next_second = bounds.next_second if bounds else reports.NEVER_SAMPLED
         key = self.identity.key
-        return reports.encode_presence(key, second, next_second, is_displaced=is_displaced)
+        return reports.encode_presence(key, second, next_second, is_unknown=is_unknown)
 
     def encode_block(
         self,
@@ -83,7 +90,7 @@ class AnswerEncoder:
 
     def _encode_granted_block(
         self, grant: Grant, second: int, symbols: IntArray, own_rate: Rate
-    ) -> bytes:
+    ) -> bytes | None:
         terms, start = grant.terms, grant.start
         if terms.kind == GrantKind.FRAGMENT:
             body = self._encode_body(start, symbols, is_continuation=bool(terms.parameter))
@@ -95,7 +102,10 @@ class AnswerEncoder:
             return lane.to_bytes(grant.size)
         prefix, trailer = b"", None
         if terms.kind == GrantKind.INTRODUCTION:
-            prefix = self.identity.series_id.to_bytes(uplink.SERIES_ID_BYTES)
+            report = self._create_stream_report(0)
+            prefix = reports.encode_introduction(report, grant.end) if report else b""
+            if not prefix or grant.size - len(prefix) < get_min_size(terms):
+                return None
         elif terms.has_trailer:
             trailer = self._encode_trailer(uplink.get_trailer_second(grant, second), symbols)
             prefix = trailer.data
@@ -120,30 +130,40 @@ class AnswerEncoder:
         return payload if len(payload) <= grant.size else None
 
     def _encode_report(self, grant: Grant, second: int, settings: Settings) -> bytes | None:
-        terms = grant.terms
-        if (report := self._create_report(terms.kind, second, settings)) is None:
+        terms, identity = grant.terms, self.identity
+        if (report := self._create_report(grant, second, settings)) is None:
             return None
-        if isinstance(report, reports.SeriesReport) and (origin := self._flash.find_origin()):
-            extended = replace(report, origin=origin)
-            if len(reports.encode_report(extended, second, 0, terms.tag_bits)) <= grant.size:
-                report = extended
-        tag = reports.compute_report_tag(self.identity, second, settings.session, terms, report)
+        if isinstance(report, reports.StreamReport):
+            identity = identity._replace(stream_id=report.header.stream_id)
+        tag = reports.compute_report_tag(identity, second, settings.session, terms, report)
         payload = reports.encode_report(report, second, tag, terms.tag_bits)
         return payload if len(payload) <= grant.size else None
 
-    def _create_report(
-        self, kind: GrantKind, second: int, settings: Settings
-    ) -> reports.Report | None:
+    def _create_stream_report(self, depth: int) -> reports.StreamReport | None:
         flash = self._flash
+        if (header := flash.find_stream(depth)) is None:
+            return None
+        if not header.parent_id:
+            return reports.StreamReport(header, reports.Parent.NONE)
+        if flash.find_stream(depth + 1) is None:
+            return reports.StreamReport(header, reports.Parent.UNKNOWN)
+        is_held = flash.get_oldest_second() < header.start
+        return reports.StreamReport(
+            header, reports.Parent.HELD if is_held else reports.Parent.OVERWRITTEN
+        )
+
+    def _create_report(
+        self, grant: Grant, second: int, settings: Settings
+    ) -> reports.Report | None:
+        flash, kind = self._flash, grant.terms.kind
+        if kind in STREAM_KINDS:
+            return self._create_stream_report(grant.offset)
         if kind == GrantKind.RATE_REPORT:
             return reports.create_rate_report(settings.rate)
         if flash.bounds is None or (oldest_second := flash.get_oldest_second()) > second:
             return None
-        if kind != GrantKind.NEWEST_REPORT:
-            return reports.SeriesReport(
-                flash.series_id, flash.find_own_start(), oldest_second, self._boot_id,
-                settings.admission == Admission.DISPLACED,
-            )  # fmt: skip
+        if kind == GrantKind.BOUNDS_REPORT:
+            return reports.BoundsReport(flash.bounds.first_second, oldest_second)
         end = min(flash.bounds.next_second, second)
         start = end - self._provisioning.interval_seconds
         symbols = flash.read_block(start, end)

@@ -9,25 +9,24 @@ from msgspec.structs import replace
 
 from rokstad.arrays import FloatArray
 from rokstad.codec.quantizer import quantize_values
-from rokstad.protocol import reports
 from rokstad.protocol.beacon import (
     BIAS_GROUP_BITS,
     Acknowledgement,
+    Admission,
     AlertAcknowledgement,
     Announcement,
     Beacon,
     Bias,
+    BranchAcknowledgement,
     RateCommand,
-    Renewal,
     decode_beacon,
 )
 from rokstad.protocol.duty_cycle import DutyCredit
-from rokstad.protocol.envelopes import get_envelope_range
 from rokstad.protocol.fields import get_min_packet_size
-from rokstad.protocol.grants import BLOCK_KINDS, FIRST_PACKET_MODES, Grant, GrantKind, Terms
+from rokstad.protocol.grants import FIRST_PACKET_MODES, Grant, GrantKind
 from rokstad.protocol.link import MICROSECONDS, Packet, RadioBudget
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.rates import INITIAL_RATE, NO_LIMITS, Rate, Session
+from rokstad.protocol.rates import NO_LIMITS, Session
 from rokstad.protocol.schedule import (
     ALERT_BYTES,
     BEACON_PERIOD_SECONDS,
@@ -38,12 +37,13 @@ from rokstad.protocol.schedule import (
     Rotation,
     get_lease_seconds,
 )
+from rokstad.sensor.admission import AdmissionState, Answer, State
 from rokstad.sensor.answers import AnswerEncoder
 from rokstad.sensor.clock import LinkClock
 from rokstad.sensor.crossings import CrossingDetector
 from rokstad.sensor.flash import LINK_CLOCK_ID, Flash
 from rokstad.sensor.provisioning import Provisioning
-from rokstad.sensor.settings import Admission, Settings, decode_settings, encode_settings
+from rokstad.sensor.settings import decode_settings, encode_settings
 
 # For this long after a crossing, an alert takes the airtime of the sensor's own block. Those
 # cells never collide, so the first alert is prompt however many sensors cross together.
@@ -56,12 +56,10 @@ _BACKOFF_ATTEMPTS = 5
 _MAX_BACKOFFS = 6
 # Acknowledgements alone are written to flash at most this often, unless they cover every sample.
 _MIN_WRITE_INTERVAL_SECONDS = 600
-# A retention horizon is a multiple of this, and at least this old.
-_DAY_SECONDS = 86_400
-# A displaced device answers only these, and only half of the time.
-_IDENTIFYING_KINDS = frozenset(
-    (GrantKind.CALL, GrantKind.CLAIM, GrantKind.SERIES_REPORT, GrantKind.IDENTITY_REPORT)
-)
+# The presence byte replaces no answer to these.
+_UNTAGGED_KINDS = frozenset((GrantKind.INCREMENT, GrantKind.FRAGMENT))
+# An alert can replace the answer to these.
+_SUBSTITUTED_KINDS = frozenset(FIRST_PACKET_MODES) - {GrantKind.INTRODUCTION}
 
 # A grant, and the link time at which its answer starts.
 Turn = tuple[Grant, int]
@@ -109,18 +107,19 @@ def _read_orders(
 
 
 class Sensor:
-    """One sensor. A reboot is a new instance on the same flash, with a new random `boot_id`.
+    """One sensor. A reboot is a new instance, on a new mount of the same flash.
 
     In each second, the caller passes the sample, takes the packets of the standing grant and the
     alert, passes the beacons, and takes the granted packets.
     """
 
-    def __init__(self, provisioning: Provisioning, flash: Flash, boot_id: int = 0) -> None:
+    def __init__(self, provisioning: Provisioning, flash: Flash) -> None:
         self.clock = LinkClock(round(1000 * provisioning.budget.timestamp_jitter_ms))
         self.settings = decode_settings(flash.settings)
         self._provisioning, self._flash = provisioning, flash
         self._airtime = Airtime(provisioning.budget)
-        self._encoder = AnswerEncoder(provisioning, flash, boot_id)
+        self._encoder = AnswerEncoder(provisioning, flash)
+        self._admission = AdmissionState(flash.stream_id)
         self._crossings = CrossingDetector()
         self._beacon_second = self.settings.beacon_second
         # None until a beacon has set the clock.
@@ -128,28 +127,27 @@ class Sensor:
         self._lease_start = self._lease_end = 0
         self._biases = [0] * (1 << BIAS_GROUP_BITS)
         self._turns: Sequence[Turn] = ()
-        # The second from which downtime is doubted, until the collector verifies it.
-        self._doubted_second: int | None = None
 
     @property
     def has_alert(self) -> bool:
         """Whether a crossing waits for its acknowledgement."""
         return self._crossings.crossing is not None
 
-    def doubt_downtime(self) -> None:
-        """Withhold the downtime before this boot, since the flash may be an older snapshot.
+    @property
+    def admission(self) -> AdmissionState:
+        """That of the newest stream, which any write to the flash may have opened."""
+        if (stream_id := self._flash.stream_id) != self._admission.stream_id:
+            self._admission = AdmissionState(stream_id)
+            self._encoder = AnswerEncoder(self._provisioning, self._flash)
+        return self._admission
 
-        An acknowledgement of the downtime's first second proves that, and makes it OVERWRITTEN.
-        A request for that second shows that the collector has nothing newer than the flash.
-        Expired seconds are acknowledged without being stored, so the first unexpired one decides.
-        """
-        self._doubted_second = self._flash.bounds.next_second if self._flash.bounds else 0
-
-    def record_samples(self, start: int, values: FloatArray, clock_id: int = LINK_CLOCK_ID) -> None:
+    def record_samples(
+        self, start: int, values: FloatArray, clock_id: int = LINK_CLOCK_ID, time_error: int = 0
+    ) -> None:
         """Store one sample per second of the clock `clock_id` from `start`. NaN means no sample."""
         symbols = quantize_values(values, self._provisioning.error_bound)
         bounds, limits = self._flash.bounds, self.settings.rate.limits
-        self._flash.append_symbols(start, symbols, clock_id)
+        self._flash.append_symbols(start, symbols, clock_id, time_error)
         if clock_id == LINK_CLOCK_ID and limits != NO_LIMITS:
             # A second that the flash already has keeps its first symbol.
             first = max(start, bounds.next_second) if bounds else start
@@ -168,28 +166,30 @@ class Sensor:
         ):
             return None
         second, is_new_session = beacon.second, beacon.is_sync and beacon.session != session
+        admission = self.admission
         if self._duty is None or second < (self._beacon_second or 0):
+            admission.confirmed_second = None
             self._duty, self._lease_end = DutyCredit(own.budget, second), second
         # The attempts so far may have failed for lack of a listener, and not of a free cell.
         if is_new_session or second > (self._beacon_second or 0) + MAX_FRAME_SECONDS:
             self._crossings.attempt_second = second
         if is_new_session:
             self._biases = [0] * len(self._biases)
+            admission.start_session()
         self._beacon_second, self._turns = second, orders.turns.get(own.address, ())
         items = orders.announcements
         has_broadcast = None in items or None in orders.turns
-        reception = _EMPTY_RECEPTION
-        if is_new_session or self._turns or has_broadcast or own.address in items:
+        reception = Reception(None, self._turns) if self._turns else _EMPTY_RECEPTION
+        if is_new_session or has_broadcast or own.address in items:
             acknowledged = self._update_settings(
                 beacon, items.get(own.address, []) + items.get(None, [])
             )
-            if self.settings.admission == Admission.DISPLACED:
+            if admission.is_unknown:
                 self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
             reception = Reception(acknowledged, self._turns)
-        if self._doubted_second is not None:
-            self._verify_downtime(self._doubted_second, beacon)
-        # A collector that has not admitted the device may not know its standing grant.
-        if beacon.renews_lease and self.settings.admission == Admission.ADMITTED:
+        # A collector that has not admitted the device may not know its standing grant. An
+        # unreported device risks one byte there, so that it is noticed.
+        if beacon.renews_lease and admission.state in (State.ADMITTED, State.UNREPORTED):
             if second >= self._lease_end:
                 self._lease_start = second + 1
             self._lease_end = orders.lease_end
@@ -203,11 +203,14 @@ class Sensor:
             not (coding and grant and self._lease_start <= second < self._lease_end)
             or own.rotation.get_address(second + 1, own.address // length) != own.address
             or grant.size < get_min_packet_size(coding.tag_bits)
-            or self._is_withheld(second + 1 - length, second + 1)
+            or (state := self.admission.state) is State.DISPLACED
             or (symbols := self._flash.read_block(second + 1 - length, second + 1)) is None
         ):
             return None
         start_us = self._airtime.get_standing_start(second, grant)
+        if state is State.UNREPORTED:
+            payload = self._encoder.encode_presence(self._beacon_second or 0, is_unknown=True)
+            return self._create_packet(start_us, payload)
         payload = self._substitute_alert(start_us, grant.size) or self._encoder.encode_block(
             second + 1 - length, symbols, rate,
             is_continuation=True, bias_bits=self._biases[grant.bias_group],
@@ -216,30 +219,23 @@ class Sensor:
 
     def get_granted_packets(self, second: int) -> list[Packet]:
         """Return the answers to the last beacon that start in link time `second`."""
-        packets, beacon_second = [], self._beacon_second or 0
+        packets = []
         for grant, start_us in self._turns:
-            if start_us // MICROSECONDS != second or not self._may_answer(grant, beacon_second):
-                continue
-            if grant.terms.kind in BLOCK_KINDS and self._is_withheld(grant.start, grant.end):
-                continue
-            payload = None
-            if grant.terms.kind in FIRST_PACKET_MODES:
-                payload = self._substitute_alert(start_us, grant.size)
-            elif grant.terms.kind == GrantKind.ENVELOPE and self._is_withheld(
-                *get_envelope_range(grant, beacon_second)
+            if (
+                start_us // MICROSECONDS == second
+                and (payload := self._encode_answer(grant, start_us))
+                and (packet := self._create_packet(start_us, payload))
             ):
-                call = Grant(grant.address, Terms(GrantKind.CALL), 1)
-                payload = self._encoder.encode_answer(call, beacon_second, self.settings)
-            payload = payload or self._encoder.encode_answer(grant, beacon_second, self.settings)
-            if payload and (packet := self._create_packet(start_us, payload)):
                 packets.append(packet)
         return packets
 
     def get_alert_packet(self, second: int) -> Packet | None:
         """Return the packet for an alert cell of `second`, which all sensors share."""
         crossing, elapsed_seconds = self._crossings.crossing, second - (self._beacon_second or 0)
-        if not (
-            crossing and crossing.second <= second and 0 <= elapsed_seconds <= MAX_LEASE_SECONDS
+        if (
+            not (crossing and crossing.second <= second)
+            or not 0 <= elapsed_seconds <= MAX_LEASE_SECONDS
+            or self.admission.state is State.DISPLACED
         ):
             return None
         length = self._provisioning.rotation.block_length
@@ -252,30 +248,22 @@ class Sensor:
             return None
         return self._create_packet(starts[0], payload)
 
-    def _is_withheld(self, start: int, end: int) -> bool:
-        if self._doubted_second is None:
-            return False
-        downtime = self._flash.find_gap(max(start, self._doubted_second))
-        return max(start, downtime.start) < min(end, downtime.stop)
-
-    def _verify_downtime(self, doubted_second: int, beacon: Beacon) -> None:
-        until = 0
-        for item in beacon.announcements:
-            if isinstance(item, Acknowledgement) and self._is_listed(item.ranges):
-                until = item.until
-        if _may_be_horizon(until, beacon.second):
-            self._doubted_second = doubted_second = max(doubted_second, until)
-        downtime = self._flash.find_gap(doubted_second)
-        first_second = max(downtime.start, doubted_second)
-        is_requested = any(
-            grant.terms.kind == GrantKind.INTRODUCTION or grant.start <= first_second < grant.end
-            for grant, _ in self._turns
-            if grant.terms.kind in BLOCK_KINDS
-        )
-        if downtime and until > first_second:
-            self._flash.abandon_gap(downtime)
-        elif is_requested or not downtime:
-            self._doubted_second = None
+    def _encode_answer(self, grant: Grant, start_us: int) -> bytes | None:
+        admission, kind, second = self.admission, grant.terms.kind, self._beacon_second or 0
+        answer, payload = admission.choose_answer(grant), None
+        if answer is Answer.NONE or (
+            answer is Answer.HALF and self._encoder.draw_number(second, 2)
+        ):
+            return None
+        if answer is not Answer.PRESENCE:
+            if kind in _SUBSTITUTED_KINDS:
+                payload = self._substitute_alert(start_us, grant.size)
+            payload = payload or self._encoder.encode_answer(grant, second, self.settings)
+        if payload:
+            admission.record_answer(kind)
+        elif kind not in _UNTAGGED_KINDS:
+            return self._encoder.encode_presence(second, is_unknown=admission.is_unknown)
+        return payload
 
     def _create_packet(self, start_us: int, payload: bytes) -> Packet | None:
         """Return the packet at its local time, unless it would exceed the duty cycle."""
@@ -296,13 +284,6 @@ class Sensor:
         payload = self._encoder.encode_alert(second, crossing)
         return payload if len(payload) <= max_size else None
 
-    def _may_answer(self, grant: Grant, second: int) -> bool:
-        """A device that may share its address leaves half of its turns to the other one."""
-        kind = grant.terms.kind
-        if self.settings.admission != Admission.DISPLACED and kind != GrantKind.IDENTITY_REPORT:
-            return True
-        return kind in _IDENTIFYING_KINDS and self._encoder.draw_number(second, 2) == 0
-
     def _is_newer(self, beacon: Beacon) -> bool:
         # A greater epoch is newer whatever its time, so a gateway clock that was once far ahead
         # does not lock the sensor out.
@@ -313,29 +294,27 @@ class Sensor:
 
     def _update_settings(self, beacon: Beacon, items: Sequence[Announcement]) -> Range | None:
         """Store what the beacon changes in one write, and return the newly acknowledged seconds."""
-        settings, until = self.settings, None
+        settings, admission, until = self.settings, self._admission, None
         if beacon.session != settings.session:
             settings = replace(settings, session=beacon.session)
-            if settings.admission == Admission.ADMITTED:
-                settings = replace(settings, admission=Admission.UNKNOWN)
-        if any(grant.terms.kind == GrantKind.INTRODUCTION for grant, _ in self._turns):
-            settings = replace(settings, admission=Admission.UNKNOWN)
         for item in items:
             match item:
                 case RateCommand() if item.version > settings.rate.version:
-                    settings = self._apply_command(settings, item)
+                    if not admission.is_unknown:
+                        settings = replace(settings, rate=item.apply_to(settings.rate))
                 case Bias():
                     self._biases[item.group] = item.bit_count
                 case AlertAcknowledgement():
                     self._crossings.acknowledge_until(item.second + 1)
-                case Renewal() if self._is_listed(item.ranges):
-                    is_own = item.admission_id == settings.rate.admission_id
-                    settings = _admit_device(settings, settings.rate if is_own else None)
-                case Acknowledgement() if self._is_listed(item.ranges):
+                case Admission():
+                    admission.apply_admission(item, beacon.second)
+                case BranchAcknowledgement() if item.stream_id == admission.stream_id:
                     until = item.until
+                case Acknowledgement() if self._is_listed(item.ranges):
+                    if admission.apply_acknowledgement(item, beacon.second):
+                        until = until if item.until is None else item.until
         is_write_due, acknowledged = settings != self.settings, None
-        bounds = self._flash.bounds
-        if until is not None and bounds and settings.admission == Admission.ADMITTED:
+        if until is not None and (bounds := self._flash.bounds):
             start, end = self._flash.get_oldest_second(), min(until, bounds.next_second)
             if settings.acknowledged_until is not None:
                 start = max(start, settings.acknowledged_until)
@@ -352,21 +331,3 @@ class Sensor:
 
     def _is_listed(self, ranges: Sequence[Range]) -> bool:
         return any(low <= self._provisioning.address < high for low, high in ranges)
-
-    def _apply_command(self, settings: Settings, command: RateCommand) -> Settings:
-        """Only a device that has been admitted takes a rate, so no two share a standing grant."""
-        rate = command.apply_to(settings.rate)
-        if command.token is None:
-            return replace(settings, rate=rate) if rate.admission_id else settings
-        token = reports.compute_token(self._encoder.identity, rate.admission_id)
-        return _admit_device(settings, rate if command.token.value == token else None)
-
-
-def _may_be_horizon(until: int, beacon_second: int) -> bool:
-    return until % _DAY_SECONDS == 0 and until <= beacon_second - _DAY_SECONDS
-
-
-def _admit_device(settings: Settings, rate: Rate | None) -> Settings:
-    """Return the settings of a device that is admitted with `rate`, or displaced without one."""
-    admission = Admission.ADMITTED if rate else Admission.DISPLACED
-    return replace(settings, rate=rate or INITIAL_RATE, admission=admission)

@@ -1,4 +1,4 @@
-"""What a sensor keeps across reboots: its series id, its samples and the link settings.
+"""What a sensor keeps across reboots: its streams, its samples and the link settings.
 
 Samples are consecutive cells of a ring. A *run* maps consecutive cells to consecutive seconds,
 so downtime occupies no cells, and a run can get its time after its samples were written. A second
@@ -15,7 +15,7 @@ import numpy as np
 from rokstad.arrays import IntArray
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.errors import RokstadError
-from rokstad.protocol.reports import COPY_ID_BITS, REASSIGNED_MASK, Origin, is_copy_id
+from rokstad.protocol.streams import NO_PARENT, NONCE_BITS, StreamHeader
 from rokstad.sensor.cell_ring import SECTOR_CELLS, CellRing, count_ring_sectors
 from rokstad.sensor.journal import Journal
 from rokstad.sensor.nor import MemoryDevice, NorDevice
@@ -33,6 +33,10 @@ _SETTINGS_SECTORS = range(1, 9)
 _RUN_SECTORS = range(9, 41)
 # These last 13 years at one write per second.
 _HEAD_SECTORS = range(41, 169)
+# These follow the ring, and hold the newest 2,511 streams or more.
+_STREAM_SECTOR_COUNT = 32
+# The fields of `StreamHeader`.
+_STREAM_RECORD = struct.Struct("<IIqB")
 # The series id, the capacity and the settings with their length.
 _SETTINGS_RECORD = struct.Struct(f"<II{MAX_SETTINGS_BYTES + 1}p")
 # The fields of `_Run`.
@@ -45,7 +49,7 @@ _MAX_FILLED_SECONDS = SECTOR_CELLS
 _NO_SECOND = -(1 << 63)
 # A run record whose `gap_start` is below this has no link time: see `_encode_clock`.
 _MIN_SECOND = -(1 << 62)
-# A run record with this `gap_start` makes the gap that ends at its `start` OVERWRITTEN.
+# A run record of layout 3 with this `gap_start` makes the gap before its `start` OVERWRITTEN.
 _ABANDONED_GAP = _MIN_SECOND - 1
 
 
@@ -58,13 +62,6 @@ class Bounds(NamedTuple):
 
     first_second: int
     next_second: int
-
-
-class ForkPoint(NamedTuple):
-    """The series id and the number of cells that a flash had when it was copied."""
-
-    series_id: int
-    cell_count: int
 
 
 class _Run(NamedTuple):
@@ -96,7 +93,7 @@ class _Head(NamedTuple):
 
 def count_sectors(capacity: int) -> int:
     """Return the number of sectors of a flash for `capacity` samples."""
-    return _HEAD_SECTORS.stop + count_ring_sectors(capacity)
+    return _HEAD_SECTORS.stop + count_ring_sectors(capacity) + _STREAM_SECTOR_COUNT
 
 
 def format_flash(device: NorDevice, rng: random.Random, capacity: int = DEFAULT_CAPACITY) -> None:
@@ -111,27 +108,27 @@ def create_memory_flash(rng: random.Random, capacity: int = DEFAULT_CAPACITY) ->
     """Return a newly formatted flash in memory."""
     device = MemoryDevice()
     format_flash(device, rng, capacity)
-    return Flash(device)
+    return Flash(device, rng.getrandbits(NONCE_BITS))
 
 
 class Flash:
     """A mounted flash. A reboot is a new instance on the same `device`.
 
-    Each second of link time is written once. The public attributes are read-only. The first
-    `inherited_count` cells were written under another series id or address.
+    Each second of link time is written once, in a stream with the random `boot_nonce`. The public
+    attributes are read-only.
     """
 
+    # The parent of the first stream, if an earlier release has written samples.
     series_id: int
     capacity: int
     settings: bytes
     # None until a sample has link time.
     bounds: Bounds | None
+    # The id of the newest stream, or 0.
+    stream_id: int
 
-    def __init__(
-        self, device: NorDevice, inherited_count: int = 0, fork_point: ForkPoint | None = None
-    ) -> None:
-        self._fork_point = fork_point
-        self.device, self.inherited_count = device, inherited_count
+    def __init__(self, device: NorDevice, boot_nonce: int) -> None:
+        self.device, self._boot_nonce = device, boot_nonce
         self._settings_journal = Journal(device, _SETTINGS_SECTORS, _SETTINGS_RECORD.size)
         self._run_journal = Journal(device, _RUN_SECTORS, _RUN_RECORD.size, keeps_history=True)
         self._head_journal = Journal(device, _HEAD_SECTORS, _HEAD_RECORD.size)
@@ -142,7 +139,15 @@ class Flash:
         record = self._head_journal.recover_record()
         next_index, open_crc, *head = _HEAD_RECORD.unpack(record) if record else (0, 0)
         self._head = _Head(*head)
-        sectors = range(_HEAD_SECTORS.stop, count_sectors(self.capacity))
+        sectors = range(_HEAD_SECTORS.stop, count_sectors(self.capacity) - _STREAM_SECTOR_COUNT)
+        stream_sectors = range(sectors.stop, count_sectors(self.capacity))
+        self._stream_journal = Journal(
+            device, stream_sectors, _STREAM_RECORD.size, keeps_history=True
+        )
+        record = self._stream_journal.recover_record()
+        self._stream = StreamHeader(*_STREAM_RECORD.unpack(record)) if record else None
+        # Whether this boot has opened `_stream`, and the error of the seconds being stamped.
+        self._is_stream_open, self._time_error = False, 0
         self._ring = CellRing(device, sectors, next_index, open_crc)
         self.bounds = self._compute_bounds()
         if self._ring.complete_write():
@@ -155,6 +160,10 @@ class Flash:
                 and run.start + run.cell_count > self._head.previous_end
             ):
                 self._commit_stamped_run(run)
+        self.stream_id = self._stream.stream_id if self._stream and self.bounds else 0
+        if self.bounds and not self._stream:
+            self.stream_id = self.series_id
+            self._open_stream(self.bounds.first_second)
 
     def write_settings(self, settings: bytes) -> None:
         """Replace `settings` atomically and durably."""
@@ -165,28 +174,6 @@ class Flash:
         record = _SETTINGS_RECORD.pack(self.series_id, self.capacity, settings)
         self._settings_journal.append_record(record)
         self.settings = settings
-
-    def fork_series(
-        self,
-        rng: random.Random,
-        settings: bytes,
-        *,
-        is_reassigned: bool,
-        fork_point: ForkPoint | None = None,
-    ) -> None:
-        """Inherit all cells, and take a related series id with `settings` in one durable write."""
-        is_reassigned |= self.is_reassigned
-        original_id, self.inherited_count = self.series_id, self.cell_count
-        self._fork_point = fork_point
-        while self.series_id in (0, original_id):
-            random_id = original_id ^ rng.getrandbits(COPY_ID_BITS)
-            self.series_id = random_id & ~REASSIGNED_MASK | is_reassigned * REASSIGNED_MASK
-        self.write_settings(settings)
-
-    @property
-    def is_reassigned(self) -> bool:
-        """Whether it has inherited samples from another address."""
-        return bool(self.inherited_count and self.series_id & REASSIGNED_MASK)
 
     @property
     def cell_count(self) -> int:
@@ -203,29 +190,44 @@ class Flash:
         """Whether the newest samples wait for `stamp_samples`."""
         return self._head.clock_id != LINK_CLOCK_ID
 
+    def find_stream(self, depth: int) -> StreamHeader | None:
+        """Return the stream that precedes the newest by `depth`, if the journal has it."""
+        if not (depth and self.stream_id):
+            return self._stream if self.stream_id else None
+        record = self._stream_journal.find_record(depth)
+        return StreamHeader(*_STREAM_RECORD.unpack(record)) if record else None
+
     def start_series(self, first_second: int, overwritten_count: int) -> None:
         """Begin the series of an empty flash with `overwritten_count` OVERWRITTEN seconds."""
+        self._open_stream(first_second)
         self._commit_head(_Head(start=first_second + overwritten_count, first_second=first_second))
 
-    def append_symbols(self, start: int, symbols: IntArray, clock_id: int = LINK_CLOCK_ID) -> None:
+    def append_symbols(
+        self, start: int, symbols: IntArray, clock_id: int = LINK_CLOCK_ID, time_error: int = 0
+    ) -> None:
         """Store one symbol per second from the second `start` of the clock `clock_id`.
 
         Written seconds are kept, and skipped ones are MISSING. The samples of a local clock are
-        outside `bounds` until `stamp_samples`.
+        outside `bounds` until `stamp_samples`, and ignore `time_error`.
         """
         if not len(symbols):
             return
+        self._time_error = time_error
         if clock_id != self._head.clock_id or start > self.get_end() + _MAX_FILLED_SECONDS:
             self._open_run(clock_id, start)
         gap_seconds = start - self.get_end()
         if gap_seconds > 0:
             symbols = np.concatenate([np.full(gap_seconds, MISSING, np.int64), symbols])
         index = max(0, -gap_seconds)
+        if clock_id == LINK_CLOCK_ID and index < len(symbols):
+            self._open_stream(start)
         while index < len(symbols):
             index += self._ring.write_symbols(symbols[index:])
             self._commit_head(self._head)
 
-    def stamp_samples(self, clock_id: int, local_second: int, link_second: int) -> None:
+    def stamp_samples(
+        self, clock_id: int, local_second: int, link_second: int, time_error: int = 0
+    ) -> None:
         """Give link time to the unstamped samples. The arguments denote the next sample's time.
 
         If the samples are of another clock than `clock_id`, their time cannot be known, and all
@@ -233,15 +235,17 @@ class Flash:
         """
         if not self.has_unstamped_samples:
             return
+        self._time_error = time_error
         if self.clock_id != clock_id:
             self._open_run(LINK_CLOCK_ID, link_second)
             return
-        self.stamp_samples_before(self._head.start, link_second - local_second)
+        self.stamp_samples_before(self._head.start, link_second - local_second, time_error)
         head = self._head
         self._commit_link_run(head._replace(start=head.start + link_second - local_second))
 
-    def stamp_samples_before(self, end: int, shift_seconds: int) -> None:
+    def stamp_samples_before(self, end: int, shift_seconds: int, time_error: int = 0) -> None:
         """Give the unstamped samples before `end` their local second plus `shift_seconds`."""
+        self._time_error = time_error
         for run, has_lost_predecessor in self._list_unstamped_runs(end):
             if has_lost_predecessor:
                 self.abandon_downtime()
@@ -249,6 +253,7 @@ class Flash:
                 start = max(run.start + shift_seconds, self._head.previous_end)
                 count = max(run.start + shift_seconds + run.cell_count - start, 0)
                 stamped = self._create_run(start, run.end_index - count, count)
+                self._open_stream(start - self._head.abandoned_count)
                 self._run_journal.append_record(_RUN_RECORD.pack(*stamped))
                 self._commit_stamped_run(stamped)
 
@@ -274,36 +279,6 @@ class Flash:
             self._commit_head(head._replace(abandoned_count=count))
             self._run_journal.append_record(_RUN_RECORD.pack(_NO_SECOND, 0, runs[-1].end_index, 0))
 
-    def record_rollback(self, clock_id: int, local_second: int) -> None:
-        """Make the seconds from the newest sample to `local_second` OVERWRITTEN, not MISSING.
-
-        The content is an older copy, so the sensor may have sampled them.
-        """
-        if self.clock_id == clock_id and local_second - self.get_end() <= _MAX_FILLED_SECONDS:
-            symbols = np.full(max(0, local_second - self.get_end()), OVERWRITTEN, np.int64)
-            self.append_symbols(self.get_end(), symbols, clock_id)
-        elif self.clock_id == clock_id:
-            # A cell of no run stands for the missing samples.
-            self._open_run(clock_id, local_second)
-            self._ring.write_symbols(np.array([OVERWRITTEN], np.int64))
-            self._commit_head(self._head._replace(first_index=self.cell_count))
-        elif self.bounds or self.has_unstamped_samples:
-            self._open_run(clock_id, local_second)
-            self.abandon_downtime()
-
-    def find_gap(self, second: int) -> range:
-        """Return the first MISSING gap between runs that ends after `second`, or an empty range."""
-        gaps = (range(run.gap_start, run.start) for run in self._iterate_runs(second))
-        missing = (gap for gap in gaps if gap.stop > second and self._is_missing(gap))
-        return min(missing, key=lambda gap: gap.start, default=range(0))
-
-    def abandon_gap(self, gap: range) -> None:
-        """Make a result of `find_gap` OVERWRITTEN."""
-        if gap.stop > self._head.previous_end:
-            self.abandon_downtime()
-        else:
-            self._run_journal.append_record(_RUN_RECORD.pack(_ABANDONED_GAP, gap.stop, 0, 0))
-
     def abandon_downtime(self) -> None:
         """Make the gap before the open run OVERWRITTEN, not MISSING."""
         if not self._head.abandoned_count:
@@ -316,33 +291,6 @@ class Flash:
             return self.bounds.first_second
         runs = self._iterate_runs(self.bounds.first_second)
         return min((run.gap_start for run in runs), default=self.bounds.next_second)
-
-    def find_own_start(self) -> int:
-        """Return the second of the first cell that is not inherited. Requires `bounds`."""
-        assert self.bounds is not None
-        if not (index := self.inherited_count):
-            return self.bounds.first_second
-        if (overwritten_count := self.cell_count - self.capacity - index) > 0:
-            return self.get_oldest_second() - overwritten_count
-        starts = (
-            run.start + max(0, index - run.first_index)
-            for run in self._iterate_runs(self.bounds.first_second)
-            if index < run.first_index + run.cell_count
-        )
-        return min(starts, default=self.bounds.next_second)
-
-    def find_origin(self) -> Origin | None:
-        """Return the origin of a copy that holds inherited samples. Requires `bounds`."""
-        assert self.bounds is not None
-        point = self._fork_point
-        if point is None or not is_copy_id(point.series_id, self.series_id):
-            return None
-        ends = [
-            run.start + count
-            for run in self._iterate_runs(self.bounds.first_second)
-            if (count := min(run.cell_count, point.cell_count - run.first_index)) > 0
-        ]
-        return Origin(point.series_id, max(ends)) if ends else None
 
     def read_block(self, start: int, end: int) -> IntArray | None:
         """Return the symbols of `[start, end)`, or None if the series has not reached `start`.
@@ -439,6 +387,17 @@ class Flash:
                 if run.gap_start >= _MIN_SECOND:
                     yield from _trim_run(run, oldest_index)
 
+    def _open_stream(self, first_second: int) -> None:
+        """Prepare to stamp seconds with `_time_error`. An empty flash begins at `first_second`."""
+        stream, bounds = self._stream, self.bounds
+        start = bounds.next_second if bounds else first_second
+        is_open = self._is_stream_open and stream and stream.time_error == self._time_error
+        if not (is_open and stream and stream.start <= start):
+            parent_id = self.stream_id if bounds else NO_PARENT
+            stream = StreamHeader(parent_id, self._boot_nonce, start, self._time_error)
+            self._stream_journal.append_record(_STREAM_RECORD.pack(*stream))
+            self._stream, self._is_stream_open, self.stream_id = stream, True, stream.stream_id
+
     def _open_run(self, clock_id: int, start: int) -> None:
         head, run = self._head, self._get_open_run()
         if self.has_unstamped_samples and clock_id == head.clock_id:
@@ -460,6 +419,7 @@ class Flash:
         """Commit `head`, whose `start` is link time, without the seconds that earlier runs have."""
         if head.first_second == _NO_SECOND:
             head = head._replace(first_second=head.start - head.abandoned_count)
+        self._open_stream(head.first_second)
         start = max(head.start, head.previous_end)
         first_index = min(head.first_index + start - head.start, self._ring.next_index)
         self._commit_head(

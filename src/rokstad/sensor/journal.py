@@ -54,6 +54,11 @@ class Journal:
         """Yield the intact records, in no particular order."""
         return (record for _, _, record in self._scan_slots())
 
+    def find_record(self, depth: int) -> bytes | None:
+        """Return the record that precedes the newest by `depth`, if it is intact."""
+        sequence = self._sequence - 1 - depth
+        return next((record for each, _, record in self._scan_slots() if each == sequence), None)
+
     def append_record(self, record: bytes) -> None:
         """Write `record`. When a sector is full, the one with the oldest records is erased."""
         index, offset = self._locate_slot()

@@ -22,7 +22,6 @@ from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 from rokstad.sensor.flash import DEFAULT_CAPACITY, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
-from rokstad.sensor.settings import Admission
 from rokstad.simulation.hardware import Device, LimitWatch, Probes
 from rokstad.simulation.radio import Radio, Transmission
 
@@ -186,11 +185,9 @@ class LinkField:
 
     def _send_granted_packets(self, device: Device) -> None:
         device.take_samples(self._probes, self.second + 1)
-        is_displaced = device.sensor.settings.admission == Admission.DISPLACED
+        is_unknown = device.sensor.admission.is_unknown
         for packet in device.sensor.get_granted_packets(self.second):
-            self._transmit_uplink(
-                device, packet, is_displaced and len(packet.payload) == CLAIM_BYTES
-            )
+            self._transmit_uplink(device, packet, is_unknown and len(packet.payload) == CLAIM_BYTES)
 
     def _transmit_uplink(self, device: Device, packet: Packet, is_contention: bool = False) -> None:
         packet = Packet(device.to_true_time(packet.time_us), packet.payload)

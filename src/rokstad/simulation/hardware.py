@@ -8,7 +8,6 @@ from rokstad.arrays import FloatArray
 from rokstad.codec.quantizer import compute_step
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Limits
-from rokstad.protocol.reports import BOOT_ID_BITS
 from rokstad.sensor.clock import BILLION
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.flash import Flash
@@ -79,9 +78,9 @@ class Device:
 
     def reboot(self, on_air_from: int) -> None:
         """Lose RAM, and stay off the air until the second `on_air_from`."""
-        self.flash = Flash(self.flash.device)
         self._boot_count += 1
-        self.sensor = Sensor(self._provisioning, self.flash, self._boot_count % (1 << BOOT_ID_BITS))
+        self.flash = Flash(self.flash.device, self._boot_count)
+        self.sensor = Sensor(self._provisioning, self.flash)
         self.on_air_from = max(self.on_air_from, on_air_from)
 
     def take_samples(self, probes: Probes, end: int) -> None:
