@@ -15,8 +15,10 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import Block, Envelope, LinkSummary
+from rokstad.protocol.records import Block, Envelope, LinkSummary, Stream
 from rokstad.protocol.schedule import Airtime, BlockGrid
+from rokstad.protocol.streams import MIN_BRANCH_ID
+from rokstad.series.branches import record_local_streams
 from rokstad.simulation.field import LinkField
 from rokstad.storage.summary import merge_records
 
@@ -68,6 +70,8 @@ class LinkRun:
         self.ages = np.full(values.shape, -1)
         self.packets, self.acknowledgements, self.blocks = [], [], []
         self.byte_counts, self.beacons, self.envelopes = Counter(), [], []
+        # The blocks of devices that supply no series.
+        self.branch_blocks = []
         self.transform_arrivals = list
         self._unconfirmed = []
         self.start_collector(epoch)
@@ -128,14 +132,20 @@ class LinkRun:
             self._check_commands(beacon.payload)
             assert self.field.transmit_beacon(beacon)
         for record in step.records:
-            if isinstance(record, Block):
+            if isinstance(record, Block) and record.stream_id >= MIN_BRANCH_ID:
+                self.branch_blocks.append(record)
+            elif isinstance(record, Block):
                 self._check_block(record)
             elif isinstance(record, Envelope):
                 self._check_envelope(record)
         self._unconfirmed += step.records
         if self.is_replicating and self._unconfirmed:
-            merge_records(self.summary, self._unconfirmed)
-            self.collector.confirm_records(self._unconfirmed)
+            records = [each for each in self._unconfirmed if type(each) is not Stream]
+            merge_records(self.summary, records)
+            merge_records(
+                self.summary, branches := record_local_streams(self.summary, self._unconfirmed)
+            )
+            self.collector.confirm_records([*records, *branches])
             self._unconfirmed = []
 
     def _check_log(self, log):

@@ -1,25 +1,29 @@
-"""Cumulative acknowledgements, and the renewals that tell each device whether they are its own."""
+"""Cumulative acknowledgements, and the admissions that tell a device whether they are its own.
 
-from collections import defaultdict
-from collections.abc import Sequence
-from itertools import chain, starmap
+An acknowledgement applies to the devices that a beacon from its `since` on has confirmed, so it may
+list an address only if that has had one stream for as long. After a restart, `since` must rise
+before the address is listed again. Renewals with the old value first confirm all other devices
+anew. One that misses them all reports its stream, and gets an admission of its own.
+"""
+
+from collections.abc import Iterable, Sequence
 
 from rokstad.collector.frames import FrameBuilder
-from rokstad.collector.rate_table import RateState
 from rokstad.collector.sensor_table import SensorRow
-from rokstad.protocol.beacon import Acknowledgement, Renewal, compute_admission_id
+from rokstad.protocol.beacon import Acknowledgement, Admission
 from rokstad.protocol.grants import CLAIM_BYTES, Grant, GrantKind, Terms
 from rokstad.protocol.ranges import Range, add_range
-from rokstad.protocol.rates import Session
 
 # The longest time between two acknowledgements, unless no beacon is sent.
 _MAX_PERIOD_SECONDS = 20
 # An announcement lists at most this many ranges.
 _MAX_RANGES = 16
-# This many first acknowledgements of a session follow a renewal.
-_INITIAL_RENEWALS = 4
-# After those, one acknowledgement in this many does.
+# The admissions are renewed this many times at a session's start, and before `since` rises.
+_RENEWAL_COUNT = 4
+# One acknowledgement in this many has a further renewal, and a cell for claims.
 _RENEWAL_PERIOD = 12
+# An earlier owner may not have raised `since` for a stream that was this recent at its last block.
+_UNSETTLED_SECONDS = 120
 _CLAIM = Grant(0, Terms(GrantKind.CLAIM), CLAIM_BYTES)
 
 
@@ -32,115 +36,122 @@ class Acknowledger:
 
     def __init__(self, rows: Sequence[SensorRow], block_length: int, second: int) -> None:
         self._rows, self._tolerance = rows, 2 * block_length
-        # Whether beacons carry only the renewals.
-        self.omits_acknowledgements = False
+        # Whether beacons carry only renewals and provisional admissions, as at an edge.
+        self.is_provisional = False
+        self.is_claim_due = True
         self._period, self._due_second = min(block_length, _MAX_PERIOD_SECONDS), second
         self._served_rounds = [0] * len(rows)
         self._served_ends: list[int | None] = [None] * len(rows)
-        self._round, self._renewal_count = 0, _INITIAL_RENEWALS
-        self._renewals: list[Renewal] = []
-        self._address_renewals: list[Renewal] = []
-        # The addresses that no renewal can list yet.
-        self._unlisted = {row.address for row in rows if not self._get_admission_id(row.address)}
+        self._round = 0
+        newest_second = min(max((row.series.known_end for row in rows), default=second), second)
+        settled_second = max(newest_second - _UNSETTLED_SECONDS, 0)
+        # The addresses whose devices have been sent an admission that `_since` allows.
+        self._settled = {
+            row.address
+            for row in rows
+            if row.rate.durable_stream_id and row.rate.stream_second <= settled_second
+        }
+        self._since = max((rows[each].rate.stream_second for each in self._settled), default=0)
+        for row in rows:
+            row.needs_admission = row.address not in self._settled
+        # By address: the beacon of an admission that waits for `_since` to rise.
+        self._unsettled: dict[int, int] = {}
+        # The value of `_since` after the remaining renewals, and the current one's next address.
+        self._next_since, self._renewal_count, self._renewal_address = self._since, 0, 0
+        self.repeat_renewals()
+
+    @property
+    def is_renewing(self) -> bool:
+        """Whether the next beacon has a renewal that devices wait for."""
+        return bool(self._renewal_count or self._unsettled)
 
     def repeat_renewals(self) -> None:
-        """Renew the admissions with the next acknowledgements."""
-        self._renewal_count = _INITIAL_RENEWALS
+        """Renew the admissions with the next beacons."""
+        self._renewal_count, self._renewal_address = _RENEWAL_COUNT * bool(self._settled), 0
 
-    def renew_address(self, address: int) -> None:
-        """Renew the admission at `address` with the next beacon."""
-        renewal = Renewal(self._get_admission_id(address), ((address, address + 1),))
-        if renewal.admission_id and renewal not in self._address_renewals:
-            self._address_renewals.append(renewal)
+    def record_admission(self, item: Admission, second: int) -> None:
+        """Note that the beacon of `second` has `item`."""
+        row = self._rows[item.address]
+        row.needs_admission = False
+        self._settled.discard(item.address)
+        self._unsettled.pop(item.address, None)
+        if item.is_provisional:
+            return
+        if row.rate.stream_second <= self._since:
+            self._settled.add(item.address)
+        else:
+            self._unsettled[item.address] = second
 
     def add_announcements(self, builder: FrameBuilder) -> None:
-        """Add the renewals and the acknowledgement that are due."""
+        """Add the renewal, the acknowledgement and the cell for claims that are due."""
         second = builder.beacon.second
         max_ranges = min(max(builder.max_beacon_size // 4 - 4, 1), _MAX_RANGES)
+        if self._unsettled and not self._renewal_count:
+            self._raise_since()
         if is_due := second >= self._due_second:
-            self._renew_reported_admissions(builder.beacon.session)
-        if is_due and not self._renewals and self._is_renewal_due():
-            self._renewals = self._list_renewals(builder.beacon.session, max_ranges)
-            self._renewal_count = max(self._renewal_count - 1, 0)
-        # The renewals of single addresses recur, so they must not displace those of the link.
-        has_renewal = False
-        for renewals in (self._renewals, self._address_renewals):
-            self._remove_outdated_addresses(renewals)
-            if renewals and builder.add_announcement(renewals[-1]):
-                renewals.pop()
-                has_renewal = True
-        if has_renewal:
-            builder.add_grant(_CLAIM)
+            self._round += 1
+            self.is_claim_due |= not self._round % _RENEWAL_PERIOD
+            if self.is_provisional or not self._round % _RENEWAL_PERIOD:
+                self._renewal_count = max(self._renewal_count, 1)
+        if self._renewal_count:
+            self._add_renewal(builder, max_ranges)
         if is_due:
-            acknowledgement = self._create_acknowledgement(second - 1, max_ranges)
-            if self.omits_acknowledgements:
-                acknowledgement = None
-            if acknowledgement is None or builder.add_announcement(acknowledgement):
+            item = self._create_acknowledgement(second - 1, max_ranges)
+            if item is None or self.is_provisional or builder.add_announcement(item):
                 # A sensor that has stopped sampling may be waiting for it.
                 is_awaited = any(row.sampled_until is not None for row in self._rows)
                 self._due_second = second + self._period // (1 + 3 * is_awaited)
+        if self.is_claim_due and self._settled and not self._renewal_count:
+            self.is_claim_due = not builder.add_grant(_CLAIM)
 
-    def _is_renewal_due(self) -> bool:
-        """A sensor that has missed every renewal of the session ignores its acknowledgements.
-
-        Once no sensor samples, beacons are rare and airtime is free, so each of them has a renewal.
-        """
-        return bool(self._renewal_count or not self._round % _RENEWAL_PERIOD) or all(
-            row.sampled_until is not None or not row.is_reachable for row in self._rows
-        )
-
-    def _get_admission_id(self, address: int) -> int:
-        rate = self._rows[address].rate
-        return 0 if rate.state is RateState.UNKNOWN else rate.active.admission_id
-
-    def _remove_outdated_addresses(self, renewals: list[Renewal]) -> None:
-        """Update the last of `renewals`, which would displace a device that was admitted since."""
-        while renewals:
-            renewal = renewals.pop()
-            ranges: list[Range] = []
-            for address in chain.from_iterable(starmap(range, renewal.ranges)):
-                if self._get_admission_id(address) == renewal.admission_id:
-                    add_range(ranges, address, address + 1)
-            if ranges:
-                renewals += _split_renewal(renewal.admission_id, ranges, len(renewal.ranges))
-                return
-
-    def _renew_reported_admissions(self, session: Session) -> None:
-        """A sensor that has reported an earlier session's rate gets no lease without a renewal."""
-        ids = {address: self._get_admission_id(address) for address in self._unlisted}
-        self._unlisted = {address for address, admission_id in ids.items() if not admission_id}
-        if set(ids.values()) - {0, compute_admission_id(session.epoch, session.generation)}:
+    def _raise_since(self) -> None:
+        """Complete the last rise of `_since`, and begin the next one."""
+        rows, self._since = self._rows, self._next_since
+        for address in list(self._unsettled):
+            if rows[address].rate.stream_second <= self._since:
+                del self._unsettled[address]
+                self._settled.add(address)
+        # No renewal can list the unsettled devices, so `since` must not pass their admissions.
+        first_second = min(self._unsettled.values(), default=0)
+        for address in list(self._unsettled):
+            if rows[address].needs_admission:
+                del self._unsettled[address]
+            elif (second := rows[address].rate.stream_second) <= first_second:
+                self._next_since = max(self._next_since, second)
+        if self._next_since > self._since:
             self.repeat_renewals()
 
-    def _list_renewals(self, session: Session, max_ranges: int) -> list[Renewal]:
-        addresses: dict[int, list[Range]] = defaultdict(list)
-        for address in range(len(self._rows)):
-            if admission_id := self._get_admission_id(address):
-                add_range(addresses[admission_id], address, address + 1)
-        # The devices that this session has admitted need no renewal, so it waits until it is short.
-        own_id = compute_admission_id(session.epoch, session.generation)
-        if len(addresses[own_id]) > max_ranges:
-            del addresses[own_id]
-        return [
-            renewal
-            for admission_id, ranges in addresses.items()
-            for renewal in _split_renewal(admission_id, ranges, max_ranges)
-        ]
+    def _iterate_listed_rows(self) -> Iterable[SensorRow]:
+        """Omit a device that has just reported, since it would report again."""
+        return (
+            row
+            for row in self._rows
+            if row.address in self._settled and not (row.needs_admission or row.is_identifying)
+        )
+
+    def _add_renewal(self, builder: FrameBuilder, max_ranges: int) -> None:
+        ranges: list[Range] = []
+        for row in self._iterate_listed_rows():
+            if row.address >= self._renewal_address:
+                add_range(ranges, row.address, row.address + 1)
+        item = Acknowledgement(None, tuple(ranges[:max_ranges]), self._since or None)
+        if not ranges or builder.add_announcement(item):
+            self._renewal_address = ranges[max_ranges][0] if len(ranges) > max_ranges else 0
+            self._renewal_count -= not self._renewal_address
 
     def _create_acknowledgement(self, second: int, max_ranges: int) -> Acknowledgement | None:
         """Return the next acknowledgement, or None if nothing is durable."""
         ends = {
             row.address: min(end, second)
-            for row in self._rows
+            for row in self._iterate_listed_rows()
             if (end := row.series.get_durable_end()) is not None
         }
         if not ends:
             return None
-        self._round += 1
         count, until = len(self._rows), min(ends.values())
         if len(ends) == count and second - until <= self._tolerance:
             self._served_rounds = [self._round] * count
-            return Acknowledgement(until, ((0, count),))
+            return Acknowledgement(until, ((0, count),), self._since or None)
         advancing = [address for address, end in ends.items() if end != self._served_ends[address]]
         # Every fourth round repeats for sensors that have stopped, in case they missed it.
         candidates = advancing if advancing and self._round % 4 else ends
@@ -162,11 +173,4 @@ class Acknowledger:
                     self._served_rounds[address] = self._round
                 if ends[address] == until:
                     self._served_ends[address] = until
-        return Acknowledgement(until, tuple(ranges))
-
-
-def _split_renewal(admission_id: int, ranges: Sequence[Range], max_ranges: int) -> list[Renewal]:
-    return [
-        Renewal(admission_id, tuple(ranges[index : index + max_ranges]))
-        for index in range(0, len(ranges), max_ranges)
-    ]
+        return Acknowledgement(until, tuple(ranges), self._since or None)

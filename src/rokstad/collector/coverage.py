@@ -47,18 +47,15 @@ def _count_seconds(ranges: Sequence[Range]) -> int:
 class Series:
     """One sensor's coverage. Lost ranges count as covered, since nothing more can be requested.
 
-    `start` is the first unexpired second of the address's devices. An acknowledgement is
+    `start` is the first unexpired second of the branch. An acknowledgement is
     cumulative, so every second from there on is collected, also before `valid_from`.
     `prefix_end` is the end of the known seconds that follow `installed_start` without a gap, or
     None without either.
-    While `held_end` is set, no block is requested, and no second before it is accepted. `deferred`
-    holds the gaps that count as known, because this collector leaves them to a later one.
     """
 
     __slots__ = (
-        "_horizon", "_known_count", "deferred", "deferred_end",
-        "durable", "held_end", "is_start_durable", "known", "newest", "prefix_end", "start",
-        "valid_from", "valid_until",
+        "_horizon", "_known_count", "durable", "is_start_durable", "known", "newest", "prefix_end",
+        "start", "valid_from", "valid_until",
     )  # fmt: skip
 
     def __init__(
@@ -68,9 +65,7 @@ class Series:
         self.valid_until = UNBOUNDED if sensor.valid_until is None else sensor.valid_until
         if sensor.is_abandoned:
             self.valid_until = -UNBOUNDED
-        self._horizon = self.deferred_end = -UNBOUNDED
-        self.held_end: int | None = None
-        self.deferred: list[Range] = []
+        self._horizon = -UNBOUNDED
         self.start = summary.series_starts.get(sensor.address)
         self.is_start_durable = self.start is not None
         self.newest = summary.newest.get(sensor.address)
@@ -90,13 +85,6 @@ class Series:
         return max(end, self.newest.end) if self.newest else end
 
     @property
-    def stored_end(self) -> int:
-        """`known_end` without the deferred gaps."""
-        ranges = (part for each in self.known for part in find_gaps(self.deferred, *each))
-        ends = [end for _, end in (*ranges, *self.durable[-1:])]
-        return max([self.newest.end if self.newest else -UNBOUNDED, *ends])
-
-    @property
     def installed_start(self) -> int:
         """The first second that the installation has, or may have while `start` is unknown."""
         return self.valid_from if self.start is None else max(self.start, self.valid_from)
@@ -107,18 +95,6 @@ class Series:
         if self.start is not None and self.start < horizon:
             self.start = horizon
             self._update_prefix_end()
-
-    def list_long_gaps(self, end: int, max_length: int) -> list[Range]:
-        """Return the gaps before `end` that exceed `max_length`."""
-        gaps = self.find_unknown(self.start, end) if self.start is not None else []
-        return [(low, high) for low, high in gaps if high - low > max_length]
-
-    def defer_gaps(self, end: int, max_length: int = 0) -> None:
-        """Neither request nor acknowledge the gaps before `end` that exceed `max_length`."""
-        self.deferred_end = end
-        for gap in self.list_long_gaps(end, max_length):
-            add_range(self.deferred, *gap)
-            self._add_known(*gap)
 
     def find_unknown(self, start: int, end: int) -> list[Range]:
         """Return the parts of `[start, end)` that are to be collected and not yet known."""
@@ -152,12 +128,10 @@ class Series:
         """Return the records that follow from a device's first and oldest timestamps."""
         records: list[Record] = []
         first_second = max(first_second, self._horizon)
-        # A successor may have begun before a device that reported its start, but no reading.
         if self.start is None or first_second < self.start:
             self.start = min(first_second, self.known[0][0]) if self.known else first_second
             self.start, self.is_start_durable = max(self.start, self._horizon), False
             records.append(SeriesStart(address, self.start))
-            self.defer_gaps(self.deferred_end)
             self._update_prefix_end()
         lost = self._claim_unknown(self.start, oldest_second)
         return records + [LostRange(address, *each) for each in lost]
@@ -218,8 +192,6 @@ class Series:
     def _claim_unknown(self, start: int, end: int) -> list[Range]:
         """Mark `[start, end)` as known, and return the parts that were not, cut at `valid_from`."""
         first = self._horizon if self.start is None else self.start
-        if self.held_end is not None:
-            first = max(first, self.held_end)
         start, end = max(start, first), min(end, self.valid_until)
         if start < self.valid_from < end:
             return self._add_known(start, self.valid_from) + self._add_known(self.valid_from, end)

@@ -125,7 +125,7 @@ class EnvelopePlanner:
         if (order := self._orders.get(row.address)) is None:
             return None
         series = row.series
-        if series.start is None or series.held_end is not None or not row.rate.series_id:
+        if series.start is None or not row.rate.stream_id:
             return None
         end = min(order.end, UNBOUNDED if row.sampled_until is None else row.sampled_until)
         if series.valid_until < second + 2 * MAX_FRAME_SECONDS:
@@ -134,7 +134,7 @@ class EnvelopePlanner:
         start = series.find_next_unknown(max(first, self._covered_ends[row.address]))
         if order.is_probe:
             start = max(min(start, min(end, second) - ROUGHNESS_SECONDS), first)
-        if series.deferred or start >= min(end, order.required_end, second):
+        if start >= min(end, order.required_end, second):
             del self._orders[row.address]
             return None
         return start, end * (end <= second)

@@ -11,7 +11,7 @@ from rokstad.protocol.envelopes import EnvelopeReport
 from rokstad.protocol.grants import Grant
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import NO_SESSION, Rate, Session
-from rokstad.protocol.reports import Reading, Report
+from rokstad.protocol.reports import Reading, Report, StreamReport
 
 
 class BlockId(NamedTuple):
@@ -99,7 +99,6 @@ class BlockDecoded(_Event, frozen=True):
 
     block: BlockId
     symbols: IntArray
-    series_id: int
     # The sensor's rate, whose version or version bit the verified tag covers.
     verified_rate: Rate | None
     body_size: int | None
@@ -107,6 +106,8 @@ class BlockDecoded(_Event, frozen=True):
     fit: ModelFit | None
     # The reading that its trailer states.
     newest: Reading | None = None
+    # The stream that an introduction states, and under which it has been verified.
+    stream: StreamReport | None = None
 
 
 class BlockIncomplete(_Event, frozen=True):
@@ -117,10 +118,11 @@ class BlockIncomplete(_Event, frozen=True):
 
 
 class ReportVerified(_Event, frozen=True):
-    """From the receiver: an authentic report."""
+    """From the receiver: an authentic report. `depth` is that of a reported stream."""
 
     address: int
     report: Report
+    depth: int = 0
 
 
 class EnvelopeVerified(_Event, frozen=True):
@@ -157,8 +159,12 @@ class Refusal(enum.Enum):
     WRONG_TAG = enum.auto()
     # A standing grant was empty, or its block did not decode at once.
     UNVERIFIED_RATE = enum.auto()
-    # Two devices have answered, or a displaced one.
+    # Two devices have answered, or one has claimed the address.
     SECOND_DEVICE = enum.auto()
+    # An unreported or displaced device has sent its presence byte.
+    UNKNOWN_DEVICE = enum.auto()
+    # It may come from a device that has just restarted.
+    WRONG_ALERT = enum.auto()
 
 
 class PacketRefused(_Event, frozen=True):

@@ -25,7 +25,8 @@ from rokstad.prediction.group import Group
 from rokstad.protocol.fields import DEFAULT_TAG_BITS
 from rokstad.protocol.grants import OFFSET_UNIT_BITS, Grant, GrantKind, Terms
 from rokstad.protocol.rates import Mode
-from rokstad.protocol.uplink import SERIES_ID_BYTES, count_syndrome_bits
+from rokstad.protocol.reports import INTRODUCTION_BYTES
+from rokstad.protocol.uplink import count_syndrome_bits
 
 # What a message saves if it continues from the symbol before it.
 LITERAL_BITS = 16
@@ -148,7 +149,7 @@ class GrantPlanner:
         if kind != GrantKind.CONTINUATION and costs.interval_seconds == 1:
             use = Demand(use.median_bits + LITERAL_BITS, use.spread_bits)
         size = self._prices.choose_max_size(use, tag_bits, context.airtime_price)
-        size += SERIES_ID_BYTES * (kind == GrantKind.INTRODUCTION)
+        size += INTRODUCTION_BYTES * (kind == GrantKind.INTRODUCTION)
         return Grant(block.address, Terms(kind, tag_bits), size, block.start, block.end)
 
     def plan_grant(

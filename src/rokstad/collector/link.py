@@ -15,25 +15,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from rokstad.collector import events, risk
-from rokstad.collector.backlog_guard import BacklogGuard
-from rokstad.collector.coverage import UNBOUNDED, load_series
+from rokstad.collector.coverage import UNBOUNDED, Series, load_series
 from rokstad.collector.decoder import Decoder
-from rokstad.collector.end_witnesses import WITNESS_COUNT, WITNESSED_ENDS_KEY, EndWitnesses
 from rokstad.collector.envelopes import EnvelopePlanner
 from rokstad.collector.events import Refusal
-from rokstad.collector.identity import (
-    SupersededSeries,
-    UnboundDevices,
-    Verdict,
-    find_takeover_second,
-    get_takeover_key,
-)
+from rokstad.collector.identity import Inquiry, StreamDirectory, Suspicions
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
 from rokstad.collector.receiver import Receiver
 from rokstad.collector.scheduler import Scheduler
-from rokstad.collector.sensor_table import SensorTable
+from rokstad.collector.second_devices import SecondDevices
+from rokstad.collector.sensor_table import Presence, SensorTable
 from rokstad.collector.side_information import SideInformation
 from rokstad.collector.slot_matching import SlotMatcher
 from rokstad.collector.standing_grants import StandingLayout
@@ -42,18 +35,17 @@ from rokstad.collector.status import LinkStatus, SensorStatus
 from rokstad.prediction.neighbourhood import Neighbourhood
 from rokstad.protocol import reports
 from rokstad.protocol.beacon import Beacon, RateCommand, encode_beacon
+from rokstad.protocol.grants import GrantKind
 from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import Epoch, Limits, Mode, Session
 from rokstad.protocol.records import (
-    DEFERRED_BACKLOGS_KEY,
-    NO_BACKLOGS,
     UNVERIFIED_RATES_KEY,
     Block,
+    Branch,
     Envelope,
     LinkSummary,
-    LogChunk,
     LostRange,
     NewestReading,
     RateRecord,
@@ -68,8 +60,10 @@ from rokstad.protocol.schedule import (
     BlockGrid,
     get_block_length,
 )
-from rokstad.protocol.uplink import SERIES_ID_BYTES
+from rokstad.protocol.streams import NO_PARENT
 
+# A beacon that is not yet planned starts at least this long after the last tick.
+_BEACON_LEAD_SECONDS = 2
 # The key of the `_LinkMemory`.
 MEMORY_KEY = "collector/link/2"
 # The key of its version 1, which ends with the same field.
@@ -98,8 +92,9 @@ class LinkCollector:
     they are neither requested nor acknowledged. Unless `is_rate_table_complete`, each sensor is
     asked for its rate before the packets of its standing grant are accepted. `open_grants` are
     those of the gateway's last beacon, or None if it has sent none since it started.
+    `time_error` is that of link time.
 
-    Unless `has_complete_history`, `summary` may lack a device and its readings: see `BacklogGuard`.
+    A `Stream` among its records is a proposal, which the owner answers by confirming a `Branch`.
     """
 
     def __init__(
@@ -113,7 +108,7 @@ class LinkCollector:
         second: int,
         repairing: Mapping[int, Sequence[Range]] | None = None,
         open_grants: OpenGrants | None = None,
-        has_complete_history: bool = True,
+        time_error: int = 0,
     ) -> None:
         self.second, self._config, self._epoch = second, config, epoch
         sensor_count, length = len(config.sensors), get_block_length(config.max_age)
@@ -137,9 +132,8 @@ class LinkCollector:
             self._memory = msgspec.msgpack.decode(saved_memory.value, type=_LinkMemory)
         elif old_memory := summary.states.get(_OLD_MEMORY_KEY):
             self._memory = _LinkMemory(False, tuple(msgspec.msgpack.decode(old_memory.value)[-1]))
-        duplicates = (address for address in self._memory.duplicates if address < sensor_count)
-        self._unbound = UnboundDevices(length, duplicates, second)
-        self._superseded = SupersededSeries(summary.states)
+        branches = [each for each in summary.branches.values() if each.address < sensor_count]
+        self._directory, self._suspicions = StreamDirectory(branches), Suspicions(length)
 
         side_information = SideInformation(config, neighbourhood)
         self._rate_revision = summary.rate_revision
@@ -150,24 +144,19 @@ class LinkCollector:
             unverified = StateRecord(UNVERIFIED_RATES_KEY, self._get_revision(), b"")
             self._records.append(unverified)
         table = RateTable(
-            config, epoch, summary,
+            sensor_count, epoch, summary,
             is_complete=is_rate_table_complete, get_revision=self._get_revision,
             unverified_revision=unverified.revision if unverified else None,
         )  # fmt: skip
-        self._restore_takeovers(table, summary)
-        self._end_witnesses = EndWitnesses(config.sensors, summary, length, second)
-        self._guard: BacklogGuard | None = None
-        if not has_complete_history:
-            saved = summary.states.get(DEFERRED_BACKLOGS_KEY)
-            self._guard = BacklogGuard(
-                self._series, table.entries, length, second, saved.value if saved else NO_BACKLOGS
-            )
-            if self._rate_revision > summary.rate_revision:
-                self._guard.record_loss()
-            for address in self._unbound.list_duplicates():
-                self._guard.defer_backlog(address)
+        for branch in branches:
+            if branch.stream_id == branch.address:
+                self._load_stream(table, branch)
         decoder = Decoder(self._risk, self._statistics.counters)
         self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
+        self._others = SecondDevices(config, summary, repairing or {}, self.receiver, decoder)
+        for branch in branches:
+            if branch.stream_id != branch.address and branch.address in self._memory.duplicates:
+                self._others.record_branch(branch, second, is_heard=True)
         self._sensors = SensorTable(self._series, table.entries, config.budget, length, second)
         self._layout = StandingLayout(
             BlockGrid.from_config(config), self._airtime, table.entries, self._is_gone
@@ -185,7 +174,7 @@ class LinkCollector:
             config.sensors, self._sensors, ends, self._airtime, length, second
         )
         self.scheduler = Scheduler(
-            config, Session(epoch, 0, sensor_count), self._sensors, self._layout,
+            config, Session(epoch, 0, sensor_count, time_error), self._sensors, self._layout,
             self.rate_controller, self._envelopes,
             was_leasing=has_lease or self._memory.has_lease,
             frame_seconds=self._memory.frame_seconds, second=second,
@@ -210,8 +199,6 @@ class LinkCollector:
         while self.second < second:
             self.second += 1
             self._receive_second(self.second - 1, is_last=self.second == second)
-        if self._guard:
-            self._sensors.changed.update(self._guard.release_backlogs(self.second))
         beacons: list[Packet] = []
         if can_transmit:
             if self._follows_other_gateway:
@@ -227,13 +214,13 @@ class LinkCollector:
         return Step(records, beacons)
 
     def restrict_to_edge(self, generation: int) -> None:
-        """Change no rate or device, and acknowledge only alerts. Call it before the first tick.
+        """Change no rate, and acknowledge only alerts. Call it before the first tick.
 
         The beacons continue the epoch of an owner, so `generation` gives them their own session.
         """
         for entry in self.rate_controller.table.entries:
             entry.is_frozen = True
-        self.scheduler.acknowledger.omits_acknowledgements = True
+        self.scheduler.acknowledger.is_provisional = True
         self.scheduler.session = self.scheduler.session._replace(generation=generation)
 
     def set_limits(self, limits: Sequence[Limits]) -> None:
@@ -247,32 +234,30 @@ class LinkCollector:
 
     def set_horizon(self, horizon: int) -> None:
         """Note that the retention has expired the seconds before `horizon`."""
-        for series in self._series:
+        for series in (*self._series, *self._others.series.values()):
             series.set_horizon(horizon)
 
     def confirm_records(self, records: Sequence[Record]) -> None:
         """Note that `records` are synced on a majority, so that they may be acted on."""
         for record in records:
-            if isinstance(record, StateRecord | LogChunk):
-                continue
-            key = record.address if isinstance(record, RateRecord) else record.stream_id
-            if key >= len(self._series):
-                continue
             match record:
-                case Block() | LostRange():
-                    self._series[record.stream_id].confirm_range(record.start, record.end)
-                case SeriesStart():
-                    self._series[record.stream_id].confirm_start(record.start)
-                case RateRecord():
+                case Block() | LostRange() if series := self._find_series(record.stream_id):
+                    series.confirm_range(record.start, record.end)
+                case SeriesStart() if series := self._find_series(record.stream_id):
+                    series.confirm_start(record.start)
+                case RateRecord() if record.address < len(self._series):
                     self.rate_controller.table.confirm_record(record)
                     self._rate_revision = max(self._rate_revision, record.revision)
                     self._sensors.changed.add(record.address)
+                case Branch() if record.address < len(self._series):
+                    self._confirm_branch(record)
 
     def confirm_coverage(self, covered: Mapping[int, Sequence[Range]]) -> None:
-        """Note that the ranges in `covered`, by address, are on a majority."""
-        for address, ranges in covered.items():
-            for start, end in ranges if address < len(self._series) else ():
-                self._series[address].confirm_range(start, end)
+        """Note that the ranges in `covered`, by branch, are on a majority."""
+        for key, ranges in covered.items():
+            if series := self._find_series(key):
+                for start, end in ranges:
+                    series.confirm_range(start, end)
 
     def get_open_grants(self) -> OpenGrants:
         """Return what the beacons so far leave in force."""
@@ -308,20 +293,21 @@ class LinkCollector:
 
     def list_duplicate_addresses(self) -> list[int]:
         """Return the addresses whose status has `has_duplicate_device`."""
-        return self._unbound.list_duplicates()
+        return self._others.list_addresses()
 
-    def list_deferred_addresses(self) -> list[int]:
-        """Return the addresses whose backlog waits for a recovered majority."""
-        series = self._series if self._guard else ()
-        return [address for address, each in enumerate(series) if each.deferred]
+    def _find_series(self, branch_id: int) -> Series | None:
+        is_address = branch_id < len(self._series)
+        return self._series[branch_id] if is_address else self._others.series.get(branch_id)
 
-    def _restore_takeovers(self, table: RateTable, summary: LinkSummary) -> None:
-        """Displace each device that an owner kept because a rollback had hidden its successor."""
-        for address, entry in enumerate(table.entries):
-            takeover = summary.states.get(get_takeover_key(address))
-            if takeover and entry.series_id not in (0, series_id := int.from_bytes(takeover.value)):
-                entry.series_id = series_id
-                self._records.append(table.revoke_admission(address))
+    def _load_stream(self, table: RateTable, branch: Branch) -> None:
+        """Follow a `branch` that is newer than the rate record, or a clock that went back."""
+        entry, stream_id = table.entries[branch.address], branch.streams[-1].stream_id
+        if entry.stream_id != stream_id or entry.stream_second > self.second + _BEACON_LEAD_SECONDS:
+            # An operator may have chosen another device, which has another rate.
+            entry.is_doubted |= entry.stream_id not in (0, *(s.stream_id for s in branch.streams))
+            second = self.second + _BEACON_LEAD_SECONDS
+            if record := table.bind_stream(branch.address, stream_id, second):
+                self._records.append(record)
 
     def _get_sensor_status(self, address: int) -> SensorStatus:
         entry, end = self.rate_controller.table.entries[address], self._series[address].known_end
@@ -341,7 +327,7 @@ class LinkCollector:
             mode=mode,
             rate_version=version_text,
             newest_second=end - 1 if end > -UNBOUNDED else None,
-            has_duplicate_device=self._unbound.has_duplicate(address),
+            has_duplicate_device=row.has_second_device,
             loss=row.loss if row.block_count or row.miss_count else None,
             retries_per_block=row.retry_count if row.block_count else None,
             airtime_share=row.airtime_us / block_us if row.block_count else None,
@@ -373,17 +359,28 @@ class LinkCollector:
             for payload in matched.get(start_us, ()):
                 if alert := self.receiver.receive_alert(second, payload):
                     self._dispatch_events([alert])
-                else:
+                if not isinstance(alert, events.AlertVerified):
                     statistics.record_packet("malformed", payload)
         for slot in sorted(slots, key=lambda each: each.block or ()):
             payloads = [each for at in set(slot.starts_us) for each in matched.get(at, ())]
-            if scheduler.record_slot(slot, len(payloads[0]) if payloads else 0):
+            size = len(payloads[0]) if payloads else 0
+            if slot.grant and self._sensors.rows[slot.address].has_second_device:
+                if device := self._others.find_device(slot.grant):
+                    for payload in payloads[:1]:
+                        records = self._others.receive_packet(device, slot, payload, self.second)
+                        self._records += records
+                    continue
+                # Its answer to a call must not make the sensor present.
+                size *= slot.grant.terms.kind != GrantKind.CALL or not size or ~payloads[0][0] & 1
+            if slot.grant and slot.grant.terms.kind == GrantKind.BRANCH:
+                continue
+            if scheduler.record_slot(slot, size):
                 if slot.block:
                     statistics.record_slot(slot.copy_count, is_empty=not payloads)
                 self._dispatch_events(self.receiver.receive_slot(slot, payloads))
         # Two devices with one address collide, which looks like a weak path or an absence.
         for address in self._sensors.drain_outliers():
-            self._unbound.record_outlier(address, self.second)
+            self._suspicions.record_outlier(address, self.second)
         self._dispatch_events(
             self.receiver.search_waiting(
                 self.second,
@@ -393,38 +390,49 @@ class LinkCollector:
         )
         for payload in unmatched + (self._matcher.drain_arrivals(starts) if is_last else []):
             statistics.record_packet("unscheduled", payload)
-            # It may come from the standing grant of a device that has missed its displacement.
-            scheduler.acknowledger.repeat_renewals()
+            # It may come from the standing grant of a device that is not known.
+            scheduler.acknowledger.is_claim_due = True
 
     def _dispatch_events(self, receiver_events: Iterable[events.ReceiverEvent]) -> None:
+        inquiries = self._directory.inquiries
         for event in receiver_events:
             if isinstance(event, events.BlockDecoded):
-                self._record_block(event)
-            elif isinstance(event, events.AlertVerified):
-                self._record_alert(event)
-            elif isinstance(event, events.EnvelopeVerified):
-                self._record_envelope(event)
-            elif isinstance(event, events.PacketRefused) and event.reason is Refusal.SECOND_DEVICE:
-                self._unbound.record_suspicion(event.address, self.second)
-            elif (
-                self._guard
-                and isinstance(event, events.ReportVerified)
-                and isinstance(event.report, reports.RateReport)
-            ):
-                self._guard.check_rate(event.address, event.report.version, self.second)
+                address = event.block.address
+                if event.stream:
+                    self._record_stream(address, event.stream, 0)
+            else:
+                address = getattr(event, "address", -1)
+            if isinstance(event, events.PacketRefused) and event.reason is Refusal.SECOND_DEVICE:
+                self._suspicions.record_suspicion(address, self.second)
             self.rate_controller.handle_event(event)
             self.scheduler.handle_event(event)
-            if isinstance(event, events.ReportVerified):
-                self._record_report(event.address, event.report)
+            if not (inquiries and self._hold_event(address, event)):
+                self._record_event(event)
 
-    def _record_block(self, event: events.BlockDecoded) -> None:
-        address, start = event.block.address, event.block.start
-        if not self.rate_controller.table.entries[address].series_id:
-            self.rate_controller.bind_series(address, event.series_id)
-        self._unbound.record_bound_device(address, self.second)
-        self._add_records(self._series[address].record_symbols(address, start, event.symbols))
-        if event.newest:
-            self._record_report(address, event.newest)
+    def _hold_event(self, address: int, event: events.ReceiverEvent) -> bool:
+        """Keep `event` while the owner decides which stream supplies the seconds of `address`."""
+        if (inquiry := self._directory.inquiries.get(address)) is None:
+            return False
+        stream_id = self.rate_controller.table.entries[address].stream_id
+        if isinstance(event, events.BlockDecoded) and event.stream:
+            stream_id = event.stream.header.stream_id
+        elif not inquiry.is_proposed:
+            return False
+        inquiry.events.append((stream_id, event))
+        return True
+
+    def _record_event(self, event: events.ReceiverEvent) -> None:
+        if isinstance(event, events.BlockDecoded):
+            address, start = event.block.address, event.block.start
+            self._add_records(self._series[address].record_symbols(address, start, event.symbols))
+            if event.newest:
+                self._record_report(address, event.newest)
+        elif isinstance(event, events.AlertVerified):
+            self._record_alert(event)
+        elif isinstance(event, events.EnvelopeVerified):
+            self._record_envelope(event)
+        elif isinstance(event, events.ReportVerified):
+            self._record_report(event.address, event.report, event.depth)
 
     def _record_alert(self, alert: events.AlertVerified) -> None:
         """A critical sample is a block, so that it outlasts newer readings and its sensor."""
@@ -445,11 +453,7 @@ class LinkCollector:
         if extremes := report.extremes:
             self._record_report(address, reports.Reading(extremes.last_second, extremes.last))
 
-    def _record_report(self, address: int, report: reports.Report) -> None:
-        if isinstance(report, reports.SeriesReport):
-            self._record_series(address, report)
-            return
-        self._unbound.record_bound_device(address, self.second)
+    def _record_report(self, address: int, report: reports.Report, depth: int = 0) -> None:
         if isinstance(report, reports.Reading):
             reading = NewestReading(address, report.second, report.symbol)
             self._add_records(
@@ -457,81 +461,68 @@ class LinkCollector:
                     reading, self.rate_controller.get_limits(address)
                 )
             )
+        elif isinstance(report, reports.StreamReport):
+            self._record_stream(address, report, depth)
+        elif isinstance(report, reports.BoundsReport):
+            bounds = report.first_second, report.oldest_second
+            self._add_records(self._series[address].record_bounds(address, *bounds))
         else:
             self._dispatch_events(self.receiver.release_packets(address, self.second))
 
-    def _record_series(self, address: int, report: reports.SeriesReport) -> None:
-        series = self._series[address]
-        entry = self.rate_controller.table.entries[address]
-        series_id = entry.series_id
-        if self._guard and not self._may_judge_report(self._guard, address, report):
-            return
-        verdict = self._unbound.judge_report(
-            address,
-            report,
-            series_id,
-            series,
-            self.second,
-            is_revoked=entry.is_revoked,
-            has_diverged=self._superseded.has_diverged(report, series.stored_end),
-        )
-        if verdict is Verdict.SUCCESSOR and entry.is_frozen:
-            return
-        if verdict is Verdict.COPIED:
-            self.rate_controller.revoke_admission(address)
-        if verdict is Verdict.SUCCESSOR:
-            if series_id not in (0, report.series_id):
-                second, revision = find_takeover_second(report, series), self._get_revision()
-                self._records.append(self._superseded.record_takeover(series_id, second, revision))
-            self._record_takeover(address, report.series_id)
-        if verdict is Verdict.SUCCESSOR or (verdict is Verdict.BOUND and not series_id):
-            self.rate_controller.bind_series(address, report.series_id, is_admission_due=True)
-        if verdict in (Verdict.COPIED, Verdict.SUCCESSOR):
-            # The sender of these packets will not be asked for its rate.
-            self._dispatch_events(self.receiver.release_packets(address, self.second))
-        if verdict in (Verdict.BOUND, Verdict.SUCCESSOR):
-            self._add_records(series.record_bounds(address, report.start, report.oldest_second))
+    def _record_stream(self, address: int, report: reports.StreamReport, depth: int) -> None:
+        """Follow a reported stream to a recorded one, and propose those that lie between."""
+        directory, row = self._directory, self._sensors.rows[address]
+        if not depth and (branch := directory.find_branch(address, report.header.stream_id)):
+            # The device that another inquiry is for may have collided with this one.
+            if address not in directory.inquiries:
+                row.stream_attempts = 0
+            self._record_device(branch)
+        elif inquiry := directory.add_report(address, report, depth):
+            streams, inquiry.is_proposed = directory.list_streams(address, row.rate.series_id)
+            if inquiry.is_proposed:
+                row.stream_depth, row.stream_attempts, row.awaits_branch = 0, 0, True
+                self._records += streams
+            else:
+                # Another answer comes from a second device, or from one that has restarted again.
+                is_expected = streams[0].stream_id == report.header.stream_id or not depth
+                self.scheduler.request_stream(address, len(streams) * is_expected)
 
-    def _may_judge_report(
-        self, guard: BacklogGuard, address: int, report: reports.SeriesReport
-    ) -> bool:
-        """Pass the evidence in `report` to `guard`, and return whether its sender may be bound."""
-        entry = self.rate_controller.table.entries[address]
-        if not entry.series_id:
-            # Only an owner that had bound another device can have displaced this one.
-            if report.is_displaced:
-                guard.record_loss()
-            return not report.is_displaced
-        is_bound_series = report.series_id == entry.series_id
-        if is_bound_series and not report.is_displaced:
-            return True
-        guard.defer_backlog(address)
-        if not guard.has_lost_records:
-            return guard.has_all_reports(self.second)
-        if not self._series[address].deferred:
-            return is_bound_series
-        # Either device may be the one whose readings an absent replica holds.
-        if not (is_bound_series or entry.is_revoked):
-            self.rate_controller.revoke_admission(address)
-            self._dispatch_events(self.receiver.release_packets(address, self.second))
-        return False
-
-    def _record_takeover(self, address: int, series_id: int) -> None:
-        self.scheduler.start_generation()
-        self.scheduler.resume_sensor(address)
-        if series_id == self.rate_controller.table.entries[address].series_id:
+    def _confirm_branch(self, branch: Branch) -> None:
+        address, stream_id = branch.address, branch.streams[-1].stream_id
+        if not self._directory.add_branch(branch):
             return
-        if self._guard:
-            self._guard.defer_all_gaps(address)
-        value = series_id.to_bytes(SERIES_ID_BYTES)
-        self._records.append(StateRecord(get_takeover_key(address), self._get_revision(), value))
-        witnesses = (
-            row.address
-            for row in self._sensors.rows
-            if row.address != address and row.is_reachable and row.rate.can_change
-        )
-        for witness in itertools.islice(witnesses, WITNESS_COUNT):
-            self.rate_controller.renew_version(witness)
+        row, inquiry = self._sensors.rows[address], self._directory.inquiries.get(address)
+        if branch.stream_id != address:
+            self._others.record_branch(branch, self.second, is_heard=False)
+        elif row.rate.stream_id != stream_id:
+            row.needs_admission = True
+            if row.rate.stream_id or not (inquiry and inquiry.events):
+                self.scheduler.resume_sensor(address)
+            self.rate_controller.bind_stream(address, stream_id, self.second + _BEACON_LEAD_SECONDS)
+            if (root := branch.streams[0]).parent_id == NO_PARENT:
+                self._add_records(row.series.record_bounds(address, root.start, root.start))
+        self._sensors.changed.add(address)
+        if inquiry and inquiry.is_proposed and inquiry.newest_id == stream_id:
+            self._finish_inquiry(branch, inquiry)
+
+    def _finish_inquiry(self, branch: Branch, inquiry: Inquiry) -> None:
+        row = self._sensors.rows[branch.address]
+        del self._directory.inquiries[row.address]
+        row.awaits_branch = False
+        self._record_device(branch)
+        for stream_id, event in inquiry.events:
+            if stream_id == row.rate.stream_id:
+                self._record_event(event)
+
+    def _record_device(self, branch: Branch) -> None:
+        """Answer a device that has reported the newest stream of `branch`."""
+        row = self._sensors.rows[branch.address]
+        row.needs_admission = True
+        if branch.stream_id != row.address:
+            self._others.record_branch(branch, self.second, is_heard=True)
+            row.has_second_device = True
+        elif row.presence is not Presence.PRESENT:
+            self._sensors.set_presence(row, Presence.PRESENT, self.second)
 
     def _add_records(self, records: list[Record]) -> None:
         self._records += records
@@ -544,15 +535,15 @@ class LinkCollector:
         self.rate_controller.review_rates(
             self.second, scheduler.estimate_load(is_usual=True), is_congested=scheduler.is_congested
         )
-        for address in self._end_witnesses.select_witnesses(self._sensors.rows, self.second):
-            self.rate_controller.renew_version(address)
-        for address in self._unbound.list_due(self.second):
+        for address in self._suspicions.list_due(self.second):
             scheduler.request_identity(address)
-        beacon = scheduler.plan_frame(self.rate_controller.list_biases())
+        others = self._others.list_requests(self.second, self.rate_controller.get_report_tag_bits())
+        beacon = scheduler.plan_frame(self.rate_controller.list_biases(), others)
         return self._encode_copies(beacon) if beacon else []
 
     def _encode_copies(self, beacon: Beacon) -> list[Packet]:
         counters, packets = self._statistics.counters, []
+        self._others.record_beacon(beacon)
         self.rate_controller.record_announcements(beacon.announcements)
         counters["rate_commands"] += sum(type(item) is RateCommand for item in beacon.announcements)
         counters["grants"] += len(beacon.grants)
@@ -567,11 +558,10 @@ class LinkCollector:
     def _save_state(self) -> None:
         if (saved_risk := self._risk.save_if_changed()) is not None:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
-        if self._guard and (deferred := self._guard.save_if_changed()) is not None:
-            self._records.append(StateRecord(DEFERRED_BACKLOGS_KEY, self._get_revision(), deferred))
-        if (ends := self._end_witnesses.save_if_changed()) is not None:
-            self._records.append(StateRecord(WITNESSED_ENDS_KEY, self._get_revision(), ends))
-        duplicates = tuple(self._unbound.list_duplicates())
+        duplicates = tuple(self._others.list_addresses())
+        for address in (*duplicates, *self._memory.duplicates):
+            if address < len(self._series):
+                self._sensors.rows[address].has_second_device = address in duplicates
         memory = _LinkMemory(self.scheduler.has_lease, duplicates, self.scheduler.frame_seconds)
         if memory != self._memory:
             self._memory, value = memory, msgspec.msgpack.encode(memory)

@@ -30,8 +30,6 @@ from rokstad.protocol.schedule import BlockGrid
 
 # After this many standing grants without a verified block, the sensor's rate is in doubt.
 _MAX_UNVERIFIED_SLOTS = 4
-# A device that has no standing grant after this many reviews is admitted without one.
-_ADMISSION_REVIEWS = 2
 # A shorter block is always a message.
 _MIN_SYNDROME_SECONDS = 4
 # Sensors get limits only if a beacon of this size fits a second.
@@ -59,7 +57,6 @@ class RateController:
         self._planner = GrantPlanner(self._costs, side_information, risk, prices)
         self._learner = CostLearner(self._costs, self._reviewer)
         self._unverified_counts = [0] * len(series)
-        self._review_counts = [0] * len(series)
         # None until the alarms have stated them. Until then, every sensor keeps its own.
         self._limits: Sequence[Limits] | None = None
         self._records: list[RateRecord] = []
@@ -104,7 +101,7 @@ class RateController:
             case events.ReportVerified(report=RateReport() as report):
                 self._unverified_counts[event.address] = 0
                 self._publish_record(table.adopt_report(event.address, report))
-                self._update_setup(event.address, is_admission_due=report.version.epoch.number > 0)
+                self._update_setup(event.address)
             case events.CommandMissed(address=address):
                 entry = table.entries[address]
                 entry.is_doubted |= entry.state is RateState.INHERITED
@@ -116,19 +113,9 @@ class RateController:
                 entry.is_doubted |= self._unverified_counts[address] > _MAX_UNVERIFIED_SLOTS
                 entry.is_doubted |= entry.state is RateState.UNKNOWN
 
-    def bind_series(self, address: int, series_id: int, *, is_admission_due: bool = False) -> None:
-        """Store the readings of the device with `series_id` from now on."""
-        self._publish_record(self.table.bind_series(address, series_id))
-        self._update_setup(address, is_admission_due=is_admission_due)
-
-    def revoke_admission(self, address: int) -> None:
-        """Store the readings of no device at `address`, until one is bound again."""
-        self._publish_record(self.table.revoke_admission(address))
-
-    def renew_version(self, address: int) -> None:
-        """Propose the sensor's active rate under a new version."""
-        active = self.table.entries[address].active
-        self._propose_rate(address, (active.coding, active.grant))
+    def bind_stream(self, address: int, stream_id: int, second: int) -> None:
+        """Verify the sensor's packets under `stream_id`, and admit it from the beacon `second`."""
+        self._publish_record(self.table.bind_stream(address, stream_id, second))
 
     def review_rates(self, second: int, usual_load: float, *, is_congested: bool) -> None:
         """Review the rates of the blocks that end soon, now that most neighbours are known."""
@@ -144,7 +131,6 @@ class RateController:
             entry.is_doubted |= entry.state is RateState.UNKNOWN
             if not entry.can_change:
                 continue
-            self._review_counts[address] += 1
             if not is_installed and entry.active.coding:
                 self._propose_rate(address, (None, None))
             elif is_installed and self._costs[address].decoded_count:
@@ -192,7 +178,7 @@ class RateController:
     ) -> Grant:  # fmt: skip
         """Return the grant that continues `block` most cheaply, or soonest if it `is_urgent`."""
         address, start = block.address, self._series[block.address].start
-        is_bound = self.table.entries[address].series_id != 0
+        is_bound = self.table.entries[address].stream_id != 0
         # The search cannot find the markers that precede a series.
         is_searchable = is_bound and start is not None and start <= block.start
         is_searchable &= not (is_urgent or self._costs[address].has_raw_symbols)
@@ -229,11 +215,10 @@ class RateController:
         limits = {rate.limits for rate in rates if rate}.union(self._limits or ())
         self._layout.has_alerts = limits != {NO_LIMITS}
 
-    def _update_setup(self, address: int, *, is_admission_due: bool = False) -> None:
-        """Propose a change that does not wait until it pays: of the admission or for alerts."""
+    def _update_setup(self, address: int) -> None:
+        """Propose a change that does not wait until it pays: of an unknown rate, or for alerts."""
         entry = self.table.entries[address]
         active, grant = entry.active, entry.active.grant
-        is_admission_due |= self._review_counts[address] >= _ADMISSION_REVIEWS
         # A report confirms a pending change sooner than the next block, so that limits can follow.
         if entry.pending and entry.state is not RateState.REPLICATING:
             entry.is_doubted |= entry.pending.limits != self.get_limits(address)
@@ -242,9 +227,8 @@ class RateController:
         if grant and self._layout.is_obstructing(grant):
             cell = self._layout.find_cell(address, grant.size, grant.size)
             grant = StandingGrant(*cell, grant.bias_group) if cell else None
-        if (grant, self.get_limits(address)) != (active.grant, active.limits) or (
-            is_admission_due and not active.admission_id
-        ):
+        is_outdated = (grant, self.get_limits(address)) != (active.grant, active.limits)
+        if is_outdated or entry.has_unknown_grant:
             self._propose_rate(address, (active.coding if grant else None, grant))
 
     def _review_rate(self, block: BlockId, airtime_price: float) -> None:
@@ -266,8 +250,6 @@ class RateController:
         address, planner = block.address, self._planner
         forecast = planner.take_forecast(block)
         if has_markers(samples):
-            # A device that has stopped sampling waits for its acknowledgement.
-            self._update_setup(address, is_admission_due=samples.item(-1) == ABSENT)
             samples = samples[~np.isin(samples, (ABSENT, OVERWRITTEN))]
         if not len(samples):
             return

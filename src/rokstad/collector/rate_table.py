@@ -1,11 +1,11 @@
-"""Each sensor's device, its rate in use and its pending change.
+"""Each sensor's stream, its rate in use and its pending change.
 
 | State        | Event                              | Next state                   |
 |--------------|------------------------------------|------------------------------|
 | STABLE       | `propose_rate`                     | REPLICATING                  |
 | REPLICATING  | the record is on a majority        | COMMANDED                    |
 | COMMANDED    | a block of the new version verifies| STABLE                       |
-| any          | a report shows another rate        | STABLE, to be admitted again |
+| any          | a report shows another rate        | STABLE, to be commanded again|
 | UNKNOWN      | a report verifies                  | STABLE, with its rate        |
 | INHERITED    | a report verifies                  | STABLE, with its rate        |
 | INHERITED    | a block of the new version verifies| STABLE                       |
@@ -22,8 +22,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from rokstad.protocol import reports
-from rokstad.protocol.beacon import RateCommand, Token, compute_admission_id
-from rokstad.protocol.link import LinkConfig
+from rokstad.protocol.beacon import RateCommand
 from rokstad.protocol.rates import (
     INITIAL_RATE,
     Coding,
@@ -34,10 +33,6 @@ from rokstad.protocol.rates import (
     StandingGrant,
 )
 from rokstad.protocol.records import LinkSummary, RateRecord, Revision
-from rokstad.protocol.uplink import Identity
-
-# No session has an even id, so renewing this one displaces every device at an address.
-_REVOKED_RATE = Rate(INITIAL_RATE.version, admission_id=2)
 
 
 class RateState(enum.Enum):
@@ -52,9 +47,13 @@ class RateState(enum.Enum):
 
 @dataclass(slots=True)
 class RateEntry:
-    """One sensor's row. `series_id` is 0 until a device has introduced itself."""
+    """One sensor's row. `stream_id` is the newest stream of its series, or 0."""
 
     state: RateState
+    stream_id: int = 0
+    # See `RateRecord`. The stream is admitted once it equals `durable_stream_id`.
+    stream_second: int = 0
+    durable_stream_id: int = 0
     series_id: int = 0
     active: Rate = INITIAL_RATE
     pending: Rate | None = None
@@ -67,7 +66,7 @@ class RateEntry:
     highest_version: RateVersion = INITIAL_RATE.version
     # The `highest_version` that is on a majority. Unlike `active`, it never reverts.
     durable_version: RateVersion | None = None
-    # Whether the collector may neither propose a rate nor bind a successor, as at an edge.
+    # Whether the collector may propose no rate, as at an edge.
     is_frozen: bool = False
 
     @property
@@ -79,17 +78,12 @@ class RateEntry:
     def can_change(self) -> bool:
         """Whether the sensor has one known device, whose rate is certain."""
         is_certain = self.state is RateState.STABLE and not self.is_doubted
-        return is_certain and self.series_id != 0 and not (self.is_revoked or self.is_frozen)
-
-    @property
-    def is_revoked(self) -> bool:
-        """Whether every device at the address is displaced, and only identifies itself."""
-        return self.active.admission_id == _REVOKED_RATE.admission_id
+        return is_certain and self.stream_id != 0 and not self.is_frozen
 
     @property
     def has_unknown_grant(self) -> bool:
         """Whether the sensor has reported a rate that is not in the table, as after a restore."""
-        return not self.active.admission_id and self.active.version != INITIAL_RATE.version
+        return not self.active.is_commanded and self.active.version != INITIAL_RATE.version
 
     @property
     def has_unknown_cell(self) -> bool:
@@ -111,7 +105,7 @@ class RateTable:
 
     def __init__(
         self,
-        config: LinkConfig,
+        sensor_count: int,
         epoch: Epoch,
         summary: LinkSummary,
         *,
@@ -119,11 +113,9 @@ class RateTable:
         get_revision: Callable[[], Revision],
         unverified_revision: Revision | None,
     ) -> None:
-        self._config, self._epoch, self._get_revision = config, epoch, get_revision
-        # The number of devices that have taken over an address in this epoch.
-        self._generation = 0
+        self._epoch, self._get_revision = epoch, get_revision
         state = RateState.STABLE if is_complete else RateState.UNKNOWN
-        self.entries = [RateEntry(state) for _ in config.sensors]
+        self.entries = [RateEntry(state) for _ in range(sensor_count)]
         for address, entry in enumerate(self.entries):
             record = summary.rates.get(address)
             if unverified_revision and (record is None or record.revision <= unverified_revision):
@@ -133,51 +125,41 @@ class RateTable:
                 entry.series_id, entry.active = record.series_id, record.active
                 entry.highest_version = record.highest_version
                 # No device has kept a rate of an earlier radio format.
-                if record.active.coding and not record.active.admission_id:
+                if record.active.coding and not record.active.is_commanded:
                     entry.active = INITIAL_RATE
-                if record.pending and record.pending.admission_id:
+                if record.pending and record.pending.is_commanded:
                     entry.pending = record.pending
                     entry.state = RateState.INHERITED if is_known else RateState.UNKNOWN
-                    # No renewal names a pending admission, so no standing grant can confirm it.
-                    entry.is_doubted = record.pending.admission_id != entry.active.admission_id
             else:
                 # If its readings have outlived its record, the device may have any rate.
                 entry.is_doubted = address in summary.covered
+            if record and is_known:
+                entry.stream_id = entry.durable_stream_id = record.stream_id
+                entry.stream_second = record.stream_second
             if is_known:
                 entry.durable_version = entry.highest_version
 
-    def bind_series(self, address: int, series_id: int) -> RateRecord | None:
-        """Make `series_id` the sensor's device. An unknown rate is recorded once it is reported."""
+    def bind_stream(self, address: int, stream_id: int, second: int) -> RateRecord | None:
+        """Change the stream from the beacon of `second`. An unknown rate delays the record."""
         entry = self.entries[address]
-        is_first, entry.series_id = not entry.series_id, series_id
-        self._generation += not is_first
-        # A successor was displaced, so it has the initial rate.
-        entry.is_doubted &= is_first
-        if is_first and entry.state is RateState.UNKNOWN:
-            return None
-        return self._set_active(address, INITIAL_RATE)
-
-    def revoke_admission(self, address: int) -> RateRecord:
-        """Displace every device at `address`."""
-        return self._set_active(address, _REVOKED_RATE)
+        is_unknown = entry.state is RateState.UNKNOWN
+        entry.stream_second = second if entry.stream_id or is_unknown else 0
+        entry.stream_id, entry.durable_stream_id = stream_id, 0
+        return None if is_unknown else self._record_change(address)
 
     def propose_rate(
         self, address: int, coding: Coding | None, grant: StandingGrant | None, limits: Limits
     ) -> RateRecord:
-        """Start a change, which admits a new device. It is sent once the record is durable."""
-        entry, token = self.entries[address], None
+        """Start a change. It is sent once the record is durable."""
+        entry = self.entries[address]
         active, counter = entry.active, entry.next_counter
         counter += counter % 2 == active.version.counter % 2
         entry.next_counter = counter + 1
-        if not active.admission_id:
-            identity = Identity(self._config.derive_sensor_key(address), entry.series_id)
-            admission_id = compute_admission_id(self._epoch, self._generation)
-            token = Token(self._generation, reports.compute_token(identity, admission_id))
         # A device whose rate is not in this table may have any limits.
-        knows_limits = active.admission_id or active == INITIAL_RATE
+        knows_limits = not entry.has_unknown_grant
         entry.proposal = RateCommand(
             address, RateVersion(self._epoch, counter), coding, grant,
-            None if knows_limits and limits == active.limits else limits, token,
+            None if knows_limits and limits == active.limits else limits,
         )  # fmt: skip
         entry.pending, entry.state = entry.proposal.apply_to(active), RateState.REPLICATING
         return self._record_change(address)
@@ -186,6 +168,8 @@ class RateTable:
         """Note that `record` is durable, so that its command may be sent."""
         entry = self.entries[record.address]
         entry.durable_version = record.highest_version
+        if (record.stream_id, record.stream_second) == (entry.stream_id, entry.stream_second):
+            entry.durable_stream_id = record.stream_id
         if entry.state is RateState.REPLICATING and entry.pending == record.pending:
             entry.state = RateState.COMMANDED
 
@@ -213,7 +197,8 @@ class RateTable:
     def _record_change(self, address: int) -> RateRecord:
         entry, revision = self.entries[address], self._get_revision()
         record = RateRecord(
-            address, revision, entry.active, entry.pending, entry.series_id, entry.highest_version
-        )
+            address, revision, entry.active, entry.pending, entry.series_id, entry.highest_version,
+            entry.stream_id, entry.stream_second,
+        )  # fmt: skip
         entry.highest_version = record.highest_version
         return record

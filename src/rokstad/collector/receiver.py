@@ -22,7 +22,7 @@ from rokstad.protocol.bits import MalformedPacketError
 from rokstad.protocol.fields import validate_field
 from rokstad.protocol.grants import FIRST_PACKET_MODES, Grant, GrantKind
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
-from rokstad.protocol.rates import Mode, Rate, Session
+from rokstad.protocol.rates import Mode, Rate
 from rokstad.protocol.schedule import ALERT_BYTES
 
 # In one second, a model's waiting blocks are searched until this many have failed. It bounds the
@@ -94,8 +94,8 @@ class Receiver:
                 self._statistics.record_packet("malformed", payload)
                 yield from self._report_progress(slot.block)
 
-    def receive_alert(self, second: int, payload: bytes) -> events.AlertVerified | None:
-        """Return the reading of a packet that started in `second`, if it is an authentic alert."""
+    def receive_alert(self, second: int, payload: bytes) -> ReceiverEvent | None:
+        """Return the outcome of a packet that started in `second`, if it has an alert's form."""
         address, tag_bits = reports.read_alert_address(payload), reports.ALERT_TAG_BITS
         try:
             tag, reading = reports.decode_alert(payload, second)
@@ -103,9 +103,9 @@ class Receiver:
             return None
         if address >= len(self._identities) or not self._decoder.can_test(tag_bits):
             return None
-        expected = reports.compute_alert_tag(self._get_identity(address), reading)
+        expected = reports.compute_alert_tag(self.get_identity(address), reading)
         if not self._decoder.check_tag(Mode.SYNDROME, tag_bits, expected, tag):
-            return None
+            return events.PacketRefused(address, Refusal.WRONG_ALERT)
         self._statistics.record_packet("alert", payload)
         return events.AlertVerified(address, reading)
 
@@ -149,10 +149,11 @@ class Receiver:
                     yield from (event,) if event else ()
         self._updated_groups.clear()
 
-    def _get_identity(self, address: int) -> uplink.Identity:
-        identity, series_id = self._identities[address], self._rates[address].series_id
-        if identity.series_id != series_id:
-            identity = self._identities[address] = identity._replace(series_id=series_id)
+    def get_identity(self, address: int) -> uplink.Identity:
+        """Return the device that supplies the series of `address`."""
+        identity, stream_id = self._identities[address], self._rates[address].stream_id
+        if identity.stream_id != stream_id:
+            identity = self._identities[address] = identity._replace(stream_id=stream_id)
         return identity
 
     def _receive_packet(self, slot: Slot, payload: bytes) -> Iterator[ReceiverEvent]:
@@ -166,6 +167,10 @@ class Receiver:
             yield from (
                 self._decode_block(block, slot) if reception else self._report_progress(block)
             )
+        elif len(payload) == 1 and payload[0] & 1:
+            self._statistics.record_packet("status", payload)
+            yield events.PacketRefused(slot.address, Refusal.UNKNOWN_DEVICE)
+            yield from self._report_progress(block)
         elif slot.beacon_second is not None and len(payload) == 1:
             yield self._receive_presence(slot, slot.beacon_second, payload)
         elif grant and grant.terms.kind == GrantKind.CLAIM:
@@ -174,12 +179,15 @@ class Receiver:
             )
             self._statistics.record_packet("status", payload)
             yield events.PacketRefused(address, Refusal.SECOND_DEVICE)
-        elif grant and slot.beacon_second is not None and not block:
-            yield self._receive_report(grant, slot.beacon_second, payload, slot.session)
+        elif grant and not block:
+            yield self.verify_report(slot, payload, self._rates[slot.address].stream_id)
         elif (
             len(payload) <= ALERT_BYTES
             and reports.read_alert_address(payload) == slot.address
-            and (alert := self.receive_alert(slot.starts_us[0] // MICROSECONDS, payload))
+            and isinstance(
+                alert := self.receive_alert(slot.starts_us[0] // MICROSECONDS, payload),
+                events.AlertVerified,
+            )
         ):
             yield alert
             yield from self._report_progress(block)
@@ -194,20 +202,19 @@ class Receiver:
 
     def _receive_presence(self, slot: Slot, second: int, payload: bytes) -> ReceiverEvent:
         self._statistics.record_packet("status", payload)
-        # Only a call reaches a displaced device. In any other slot, that bit is corrupted.
-        if payload[0] & 1 and not slot.block:
-            return events.PacketRefused(slot.address, Refusal.SECOND_DEVICE)
         if slot.block:
             self._discard_block(slot.block)
         has_new_samples = slot.sampled_until is not None and payload != reports.encode_presence(
-            self._identities[slot.address].key, second, slot.sampled_until, is_displaced=False
+            self._identities[slot.address].key, second, slot.sampled_until, is_unknown=False
         )
         return events.PresenceReceived(slot, has_new_samples)
 
-    def _receive_report(
-        self, grant: Grant, second: int, payload: bytes, session: Session
-    ) -> ReceiverEvent:
-        terms, identity = grant.terms, self._get_identity(grant.address)
+    def verify_report(self, slot: Slot, payload: bytes, stream_id: int) -> ReceiverEvent:
+        """Return the report or envelope of the device `stream_id`. Raises MalformedPacketError."""
+        grant, second, session = slot.grant, slot.beacon_second, slot.session
+        assert grant is not None
+        assert second is not None
+        terms, identity = grant.terms, self._identities[grant.address]._replace(stream_id=stream_id)
         event: ReceiverEvent
         if terms.kind == GrantKind.ENVELOPE:
             tag, envelope = envelopes.decode_envelope(payload, grant, second)
@@ -215,10 +222,10 @@ class Receiver:
             event = events.EnvelopeVerified(grant.address, envelope)
         else:
             tag, report = reports.decode_report(payload, second, terms)
-            if isinstance(report, reports.SeriesReport):
-                identity = identity._replace(series_id=report.series_id)
+            if isinstance(report, reports.StreamReport):
+                identity = identity._replace(stream_id=report.header.stream_id)
             expected = reports.compute_report_tag(identity, second, session, terms, report)
-            event = events.ReportVerified(grant.address, report)
+            event = events.ReportVerified(grant.address, report, grant.offset)
         self._statistics.record_packet(_PURPOSES.get(terms.kind, "status"), payload)
         if self._decoder.can_test(terms.tag_bits) and self._decoder.check_tag(
             Mode.SELF_CONTAINED, terms.tag_bits, expected, tag
@@ -249,7 +256,7 @@ class Receiver:
         if previous is None:
             yield from self._report_progress(block)
             return
-        reception = Reception(block, self._get_identity(slot.address), rate, payload, previous)
+        reception = Reception(block, self.get_identity(slot.address), rate, payload, previous)
         reception.sensor_rate = rate
         self._start_reception(block, reception, rate, len(payload))
         yield from self._decode_block(block, slot)
@@ -269,11 +276,11 @@ class Receiver:
     def _start_granted_reception(
         self, block: BlockId, grant: Grant, second: int, payload: bytes
     ) -> Iterator[ReceiverEvent]:
-        address, kind, identity = block.address, grant.terms.kind, self._get_identity(block.address)
-        prefix, trailer = b"", None
+        address, kind, identity = block.address, grant.terms.kind, self.get_identity(block.address)
+        prefix, trailer, stream = b"", None, None
         if kind == GrantKind.INTRODUCTION:
-            prefix = payload[: uplink.SERIES_ID_BYTES]
-            identity = identity._replace(series_id=identity.series_id or int.from_bytes(prefix))
+            stream, size = reports.decode_introduction(payload, block.end)
+            prefix, identity = payload[:size], identity._replace(stream_id=stream.header.stream_id)
         elif grant.terms.has_trailer:
             trailer = uplink.read_trailer(payload, uplink.get_trailer_second(grant, second))
             prefix = trailer.data
@@ -284,6 +291,7 @@ class Receiver:
         reception = Reception(
             block, identity, rate, packet, MISSING if previous is None else previous, trailer
         )
+        reception.stream = stream
         self._start_reception(block, reception, None, len(packet))
         self._record_granted_packet(block, grant, payload)
         if self._rates[address].state is RateState.UNKNOWN:
@@ -335,7 +343,7 @@ class Receiver:
 
     def _can_verify(self, block: BlockId, reception: Reception) -> bool:
         """Return whether the risk budget allows a test, and the sender is the sensor's device."""
-        is_bound = self._rates[block.address].series_id in (0, reception.identity.series_id)
+        is_bound = self._rates[block.address].stream_id in (0, reception.identity.stream_id)
         return is_bound and self._decoder.can_test(reception.coding.tag_bits)
 
     def _search_block(self, block: BlockId, *, is_thorough: bool) -> events.BlockDecoded | None:
@@ -379,8 +387,8 @@ class Receiver:
         if trailer and (symbol := trailer.decode_symbol(symbols.item(-1))) is not None:
             newest = reports.Reading(trailer.second, symbol)
         return events.BlockDecoded(
-            block, symbols, reception.identity.series_id, reception.sensor_rate,
-            body_size, transfer, fit, newest,
+            block, symbols, reception.sensor_rate,
+            body_size, transfer, fit, newest, reception.stream,
         )  # fmt: skip
 
     def _discard_block(self, block: BlockId) -> None:

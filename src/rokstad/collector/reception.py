@@ -11,6 +11,7 @@ from rokstad.protocol.bodies import get_max_body_size
 from rokstad.protocol.grants import Grant, GrantKind
 from rokstad.protocol.ranges import Range, subtract_ranges
 from rokstad.protocol.rates import Mode, Rate
+from rokstad.protocol.reports import StreamReport
 
 
 class Reception:
@@ -31,6 +32,7 @@ class Reception:
         self.max_size = max_size = rate.grant.size if rate.grant else coding.size
         # The rate in the table that has the packet's version bit.
         self.sensor_rate: Rate | None = None
+        self.stream: StreamReport | None = None
         self.lanes: Lanes | None = None
         self.missing: list[Range] = []
         length = block.end - block.start

@@ -16,8 +16,14 @@ from rokstad.collector.events import BlockId, MessageProgress
 from rokstad.collector.rate_table import RateState
 from rokstad.collector.sensor_table import Presence, SensorRow, SensorTable
 from rokstad.collector.sweep import Sweep
-from rokstad.protocol.beacon import AlertAcknowledgement, RateCommand
-from rokstad.protocol.grants import GrantKind
+from rokstad.protocol.beacon import (
+    ADMISSION_BITS,
+    Admission,
+    AlertAcknowledgement,
+    Announcement,
+    RateCommand,
+)
+from rokstad.protocol.grants import Grant, GrantKind
 from rokstad.protocol.reports import NEVER_SAMPLED
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 
@@ -27,6 +33,8 @@ _FRONTIER_BLOCKS = tuning.FRONTIER_BLOCKS + 2
 _MAX_ROUND_BLOCKS = 5
 # A backlog of fewer block lengths than this is short.
 _SHORT_BACKLOG_BLOCKS = 7
+# Of this many attempts at a stream report, one is an identity report.
+_IDENTITY_PERIOD = 3
 # An urgent block has at least this many seconds.
 _MIN_URGENT_SECONDS = 4
 
@@ -41,13 +49,15 @@ class Need(enum.IntEnum):
     CALL = enum.auto()
     ENVELOPE = enum.auto()
     NEWEST_READING = enum.auto()
-    # A command that changes limits, or that a stopped sensor waits for.
+    # A command that changes limits, or an admission that a sensor waits for.
     SETUP = enum.auto()
-    # A command without which a device takes no acknowledgement.
+    # The first admission at an address.
     ADMISSION = enum.auto()
     COMMAND = enum.auto()
     # Any need from REPORT on, of a sensor that needs many attempts per answer.
     WEAK_PATH = enum.auto()
+    # A report or block of a device that supplies no series.
+    SECOND_DEVICE = enum.auto()
     # A block or a retry near the frontier, which most sensors have reached.
     BLOCK = enum.auto()
     # A block of a sensor that is behind the frontier.
@@ -73,7 +83,8 @@ class Request(NamedTuple):
     deadline: int
     block: BlockId | None = None
     kind: GrantKind | None = None
-    announcement: RateCommand | AlertAcknowledgement | None = None
+    announcement: Announcement | None = None
+    grant: Grant | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,11 +117,13 @@ class RequestFinder:
         if row.alert_second is not None and row.series.is_durable(row.alert_second):
             item = AlertAcknowledgement(row.address, row.alert_second)
             yield self._create_request(Need.ALERT_ACKNOWLEDGEMENT, row)._replace(announcement=item)
+        if row.needs_admission and row.rate.durable_stream_id and not row.is_identifying:
+            yield self._create_admission(row)
         if kind := self._choose_report(row):
             yield self._create_request(Need.REPORT, row, kind)
         if row.presence is Presence.ABSENT or row.sampled_until is not None:
             yield self._create_call(row)
-        if not row.is_reachable or row.rate.is_revoked:
+        if not row.is_reachable or row.is_identifying:
             return
         if row.rate.command:
             yield self._create_command(row, row.rate.command)
@@ -118,11 +131,6 @@ class RequestFinder:
             yield self._create_request(Need.CALL, row, GrantKind.CALL, row.resume_second + 1)
             return
         requests = list(self._iterate_block_requests(row))
-        # A device withholds its downtime until the first second of that is requested, which can
-        # precede the installation. Unanswered retries would use up its duty cycle forever.
-        if row.miss_count and any(each.need is Need.PRE_INSTALLATION for each in requests):
-            needs = Need.URGENT_BLOCK, Need.PRE_INSTALLATION
-            requests = [each for each in requests if each.need in needs]
         yield from requests
         series = row.series
         needs_newest = (
@@ -130,7 +138,7 @@ class RequestFinder:
             and self.second - series.known_end >= self._get_trailer_interval(row, requests)
             and row.sampled_until is None
             and row.presence is Presence.PRESENT
-            and row.rate.series_id
+            and row.rate.stream_id
             and self.second < series.valid_until
         )
         if needs_newest and self.envelopes.detector.is_shaking:
@@ -163,11 +171,9 @@ class RequestFinder:
         They end at its next boundary, or in a backlog where the sweep says.
         """
         series, length = row.series, self.grid.block_length
-        if series.held_end is not None:
-            return None
         if series.start is not None:
-            # A block would bind a device without showing that it began no earlier than the series.
-            if not row.rate.series_id:
+            # Another flash may have stored the series, so its stream report comes first.
+            if not row.rate.stream_id:
                 return None
             start = self._find_unrequested(row, max(first, series.start))
         elif (origin := self._estimate_start(row)) is None or row.blocks or first > origin:
@@ -232,12 +238,7 @@ class RequestFinder:
     def _estimate_start(self, row: SensorRow) -> int | None:
         """Return a second whose block probably shows the start, or None if that needs a report."""
         series, origin = row.series, self.origin
-        if (
-            origin is None
-            or series.known
-            or series.held_end is not None
-            or max(series.valid_from, series.deferred_end) > -UNBOUNDED
-        ):
+        if origin is None or series.known or series.valid_from > -UNBOUNDED:
             return None
         return origin if series.find_next_unknown(origin) == origin else None
 
@@ -286,21 +287,36 @@ class RequestFinder:
 
     def _choose_report(self, row: SensorRow) -> GrantKind | None:
         series, has_stopped = row.series, row.sampled_until is not None
+        if row.awaits_stream or row.awaits_branch:
+            return None
+        if row.stream_attempts:
+            # Two devices that are not admitted would collide, and an admitted one would not answer.
+            is_shared = row.has_second_device or row.stream_attempts % _IDENTITY_PERIOD == 0
+            return GrantKind.IDENTITY_REPORT if is_shared else GrantKind.STREAM_REPORT
         if row.needed_report == GrantKind.IDENTITY_REPORT:
             return row.needed_report
-        if not row.is_reachable or row.sampled_until == NEVER_SAMPLED or row.rate.is_revoked:
+        if not row.is_reachable or row.sampled_until == NEVER_SAMPLED:
             return None
         lacks_start = series.start is None and (has_stopped or self._estimate_start(row) is None)
-        # A device that has stopped sends no block that could introduce it. Neither may one whose
-        # series was stored without an id, by radio format 1.
-        lacks_id = not row.rate.series_id and (has_stopped or series.start is not None)
-        if row.needed_report or lacks_start or lacks_id:
-            return GrantKind.SERIES_REPORT
         # Without further blocks, nothing else shows whether it took an earlier owner's command.
         has_ended = has_stopped or series.valid_until <= self.second
-        if row.rate.is_doubted or (has_ended and row.rate.state is RateState.INHERITED):
-            return GrantKind.RATE_REPORT if row.rate.series_id else GrantKind.SERIES_REPORT
-        return None
+        needs_rate = row.rate.is_doubted or (has_ended and row.rate.state is RateState.INHERITED)
+        if not row.rate.stream_id:
+            # It is not asked for a block that could introduce it.
+            is_needed = lacks_start or needs_rate or series.start is not None
+            return GrantKind.STREAM_REPORT if is_needed else None
+        if row.needed_report or lacks_start:
+            return GrantKind.BOUNDS_REPORT
+        return GrantKind.RATE_REPORT if needs_rate else None
+
+    def _create_admission(self, row: SensorRow) -> Request:
+        """The first one at an address can wait for a beacon, unless a lease or an end needs it."""
+        rate, second = row.rate, self.second
+        is_awaited = rate.stream_second or rate.active.grant or row.sampled_until is not None
+        is_awaited = is_awaited or row.has_second_device
+        request = self._create_request(Need.SETUP if is_awaited else Need.ADMISSION, row)
+        item = Admission(row.address, rate.stream_id % (1 << ADMISSION_BITS), rate.is_frozen)
+        return request._replace(deadline=second if is_awaited else UNBOUNDED, announcement=item)
 
     def _create_call(self, row: SensorRow) -> Request:
         length = self.grid.block_length
@@ -327,8 +343,8 @@ class RequestFinder:
         """The next block confirms a command. Changed limits cannot wait, so a report does."""
         length, second = self.grid.block_length, self.second
         is_setup = command.limits is not None or row.sampled_until is not None
-        need = Need.SETUP if is_setup else Need.ADMISSION if command.token else Need.COMMAND
-        needs_report = row.sampled_until is not None or (is_setup and not command.token)
+        need = Need.SETUP if is_setup else Need.COMMAND
+        needs_report = is_setup
         ready_second = deadline = min(row.command_second, second)
         if not needs_report and command is row.sent_command:
             ready_second = deadline = row.command_second + _FRONTIER_BLOCKS * length

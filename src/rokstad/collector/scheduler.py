@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
@@ -26,6 +26,7 @@ from rokstad.protocol import reports
 from rokstad.protocol.beacon import (
     EMPTY_BEACON_BYTES,
     SYNC_BEACON_BYTES,
+    Admission,
     AlertAcknowledgement,
     Beacon,
     Bias,
@@ -35,6 +36,7 @@ from rokstad.protocol.duty_cycle import DutyCredit
 from rokstad.protocol.grants import (
     BLOCK_KINDS,
     FIRST_PACKET_MODES,
+    STREAM_KINDS,
     GrantKind,
     get_max_block_seconds,
 )
@@ -58,6 +60,8 @@ _TRAILER_BYTES = 1
 _SPARE_CREDIT_SHARE = 0.4
 # A retired sensor is called for as long as its flash may hold unacknowledged readings.
 _RETIREMENT_SECONDS = 72 * 3600
+# A stream report is granted this many times for a device that has asked to be identified.
+_STREAM_ATTEMPTS = 8
 # The share of the airtime in which each need goes before the frontier's blocks.
 _SHARES = {
     Need.ALERT_ACKNOWLEDGEMENT: 1.0,
@@ -68,6 +72,7 @@ _SHARES = {
     Need.SETUP: 0.08,
     Need.ADMISSION: 0.08,
     Need.WEAK_PATH: 0.05,
+    Need.SECOND_DEVICE: 0.05,
 }
 
 
@@ -154,17 +159,16 @@ class Scheduler:
         lease_end = max(self._own_lease_end, self._layout.inherited_lease_end or self._second)
         return OpenGrants(free_second, lease_end, self._layout.address_count, rate_revision)
 
-    def start_generation(self) -> None:
-        """Start a new session, in which only the devices that the rates name are admitted."""
-        self.session = self.session._replace(generation=self.session.generation + 1)
-        self._sync_count, self._session_second = _INITIAL_SYNC_BEACONS, self._second
-        self.acknowledger.repeat_renewals()
-
     def request_identity(self, address: int) -> None:
         """Ask the devices at `address` once who they are."""
         self.table.rows[address].needed_report = GrantKind.IDENTITY_REPORT
         self.table.changed.add(address)
-        self.acknowledger.renew_address(address)
+
+    def request_stream(self, address: int, depth: int) -> None:
+        """Ask a device that is not admitted for the stream that is `depth` before its newest."""
+        row = self.table.rows[address]
+        row.stream_depth, row.stream_attempts = depth, _STREAM_ATTEMPTS
+        self.table.changed.add(address)
 
     def resume_sensor(self, address: int) -> None:
         """Request the blocks of a sensor that had stopped."""
@@ -212,6 +216,7 @@ class Scheduler:
         """Pass over the seconds before `second`, in which nothing was received."""
         self._granted.clear()
         for row in self.table.rows:
+            row.awaits_stream = False
             self.table.changed.add(row.address)
             for state in row.blocks.values():
                 state.slot_count = 0
@@ -223,6 +228,12 @@ class Scheduler:
         is_answered, get_duration = size > 0, self._airtime.get_duration
         if grant and grant.terms.kind == GrantKind.CLAIM:
             return is_answered
+        if grant and grant.terms.kind in STREAM_KINDS:
+            self.table.changed.add(row.address)
+            row.awaits_stream = False
+            # Any device may have asked for it, so it says nothing about the sensor.
+            if row.rate.stream_id:
+                return is_answered
         is_due = grant.terms.kind != GrantKind.IDENTITY_REPORT if grant else self._is_standing(row)
         row.unaccounted_us += self._airtime.get_cell(slot.size)
         # A sensor that is still acquiring the session says nothing about the radio.
@@ -261,9 +272,10 @@ class Scheduler:
                 (row := rows[event.address]).alert_second = event.reading.second
             case events.EnvelopeVerified() | events.ReportVerified(report=reports.Reading()):
                 (row := rows[event.address]).newest_second = self._second - BEACON_PERIOD_SECONDS
-            case events.ReportVerified(report=reports.SeriesReport() as report):
+            case events.ReportVerified(report=reports.StreamReport()):
+                row = rows[event.address]
+            case events.ReportVerified(report=reports.BoundsReport() as report):
                 (row := rows[event.address]).needed_report = None
-                row.has_copy |= reports.is_copy_id(report.series_id, row.rate.series_id)
                 if report.oldest_second > report.first_second:
                     for block in [each for each in row.blocks if each.start < report.oldest_second]:
                         del row.blocks[block]
@@ -275,7 +287,13 @@ class Scheduler:
                 delay = min((1 << min(row.wrong_tag_count, 16)) // 8, self._grid.block_length)
                 row.resume_second = self._second + delay
                 if row.wrong_tag_count > 1:
-                    row.needed_report = row.needed_report or GrantKind.SERIES_REPORT
+                    row.needed_report = row.needed_report or GrantKind.IDENTITY_REPORT
+            case events.PacketRefused(reason=events.Refusal.UNKNOWN_DEVICE):
+                if not (row := rows[event.address]).is_identifying:
+                    self.request_stream(row.address, 0)
+            case events.PacketRefused(reason=events.Refusal.WRONG_ALERT):
+                if not (row := rows[event.address]).is_identifying:
+                    row.stream_attempts = 1
             case _:
                 row = rows[event.address]
         self.table.changed.add(row.address)
@@ -295,7 +313,9 @@ class Scheduler:
         """Return whether a frame can start in the second after `second`."""
         return second + 1 >= self._frame_end and (second + 1) % BEACON_PERIOD_SECONDS == 0
 
-    def plan_frame(self, biases: Sequence[Bias]) -> Beacon | None:
+    def plan_frame(
+        self, biases: Sequence[Bias], other_requests: Iterable[Request]
+    ) -> Beacon | None:
         """Return the beacon that starts the next second, if one is due."""
         second, pacer, rows = self._second + 1, self._pacer, self.table.rows
         if not self.can_plan(self._second) or self._duty.get_credit(second) <= 0:
@@ -318,7 +338,7 @@ class Scheduler:
         if self._sync_count > 1:
             second_count = BEACON_PERIOD_SECONDS
         finder = self._create_finder(second + second_count)
-        requests = self._list_requests(finder)
+        requests = [*self._list_requests(finder), *other_requests]
         keepalive_seconds = min(
             self._grid.block_length, int(tuning.KEEPALIVE_SHARE * self._lease_seconds)
         )
@@ -328,6 +348,7 @@ class Scheduler:
         )
         if not (
             self._sync_count
+            or self.acknowledger.is_renewing
             or second >= self._beacon_second + keepalive_seconds
             or any(deadline <= second for deadline in deadlines)
         ):
@@ -390,11 +411,12 @@ class Scheduler:
             if len(sample_indices := np.flatnonzero(event.symbols != ABSENT)):
                 row.sampled_until = block.start + int(sample_indices[-1]) + 1
             else:
-                self._origin, row.needed_report = None, GrantKind.SERIES_REPORT
+                self._origin = None
+                row.needed_report = None if event.stream else GrantKind.BOUNDS_REPORT
         elif row.sampled_until is not None and block.end > row.sampled_until:
             self.resume_sensor(row.address)
         if last_symbol == OVERWRITTEN:
-            row.needed_report = GrantKind.SERIES_REPORT
+            row.needed_report = GrantKind.BOUNDS_REPORT
 
     def _record_presence(self, row: SensorRow, event: events.PresenceReceived) -> None:
         slot = event.slot
@@ -403,7 +425,7 @@ class Scheduler:
             row.blocks.pop(slot.block, None)
             previous = UNBOUNDED if row.sampled_until is None else row.sampled_until
             row.sampled_until = min(slot.block.start, previous)
-        elif kind == GrantKind.SERIES_REPORT:
+        elif kind == GrantKind.BOUNDS_REPORT or (kind in STREAM_KINDS and not row.rate.stream_id):
             row.sampled_until, row.needed_report = reports.NEVER_SAMPLED, None
         elif kind == GrantKind.NEWEST_REPORT:
             # The reading may have been too long for its cell, or there may be none.
@@ -622,6 +644,8 @@ class Scheduler:
                 row.sent_command, row.command_second = item, beacon.second
             elif isinstance(item, AlertAcknowledgement):
                 table.rows[item.address].alert_second = None
+            elif isinstance(item, Admission):
+                self.acknowledger.record_admission(item, beacon.second)
         for grant, start_us in frame.answers:
             row, kind, second = (
                 table.rows[grant.address],
@@ -641,9 +665,14 @@ class Scheduler:
                     search_second = max(search_second, grant.end + pacer.wait_seconds // 3)
             else:
                 row.answer_seconds[kind] = beacon.second
-                if kind == GrantKind.IDENTITY_REPORT:
+                if kind in STREAM_KINDS:
+                    row.awaits_stream = kind == GrantKind.STREAM_REPORT or row.stream_attempts > 0
+                    row.stream_attempts = max(row.stream_attempts - 1, 0)
+                    row.stream_depth *= row.stream_attempts > 0
+                if kind == row.needed_report == GrantKind.IDENTITY_REPORT:
                     row.needed_report = None
-            row.duty.spend_credit(beacon.second, self._airtime.get_duration(grant.size))
+            if kind != GrantKind.BRANCH:
+                row.duty.spend_credit(beacon.second, self._airtime.get_duration(grant.size))
             self._granted[second].append(
                 Slot(
                     grant.address, [start_us], grant.size, block, search_second, beacon.second,

@@ -97,8 +97,14 @@ class SensorRow:
     answer_seconds: dict[GrantKind, int] = field(default_factory=dict)
     # A report that is needed although the state of `series` and `rate` does not show it.
     needed_report: GrantKind | None = None
-    # Whether a copy of the bound flash has reported, so that reports need room for its origin.
-    has_copy: bool = False
+    # The stream report that is needed: its depth, and how often it will still be granted.
+    stream_depth: int = 0
+    stream_attempts: int = 0
+    # Whether the outcome of a stream report is outstanding, or of its streams' proposal.
+    awaits_stream: bool = False
+    awaits_branch: bool = False
+    needs_admission: bool = False
+    has_second_device: bool = False
     sent_command: RateCommand | None = None
     command_second: int = 0
     # The reading of an alert that is to be acknowledged.
@@ -121,6 +127,11 @@ class SensorRow:
     def is_reachable(self) -> bool:
         """Whether the sensor is asked for more than its presence."""
         return self.presence is Presence.PRESENT or self.presence is Presence.UNRESPONSIVE
+
+    @property
+    def is_identifying(self) -> bool:
+        """Whether the sensor's stream may have changed, so that its blocks would not verify."""
+        return self.stream_attempts > 0 or self.awaits_stream or self.awaits_branch
 
     @property
     def loss(self) -> float:

@@ -13,30 +13,30 @@ from rokstad.collector.grants import FrameContext
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.requests import Need, Request, RequestFinder
 from rokstad.collector.sensor_table import SensorRow
+from rokstad.protocol.beacon import Admission
 from rokstad.protocol.grants import (
     BLOCK_KINDS,
+    STREAM_KINDS,
     TRAILER_KINDS,
     Grant,
     GrantKind,
     Terms,
     get_min_size,
+    get_selector,
 )
-from rokstad.protocol.reports import ORIGIN_REPORT_BITS
+from rokstad.protocol.reports import INTRODUCTION_BYTES, MAX_BODY_BITS
 from rokstad.protocol.schedule import RETRY_SECONDS
-from rokstad.protocol.uplink import SERIES_ID_BYTES
 
 # A frame is full for a need once this many of its requests did not fit.
 _MAX_REFUSALS = 6
 # A fragment that leaves a rest has at least this many bytes, and twice the packet overhead more.
 _MIN_FRAGMENT_BYTES = 12
-# The bits of the longest body of a series or rate report.
-_REPORT_BITS = 128
 # The bits of the body of a newest reading that is a small index, and of any.
 _NEWEST_BITS = (24, 104)
 # A block that starts this many block lengths ago can have a trailer.
 _TRAILER_AGE_BLOCKS = 1.6
-# The usual size of a command.
-_COMMAND_BYTES = 10
+# The usual sizes of a command and of an admission.
+_COMMAND_BYTES, _ADMISSION_BYTES = 10, 5
 
 
 class GrantSizer(Protocol):
@@ -139,7 +139,7 @@ class FrameService:
     def _serve_request(self, row: SensorRow, request: Request) -> bool:
         if request.block:
             return self._add_block(row, request.block, is_urgent=request.need is Need.URGENT_BLOCK)
-        grant = self._create_report(row, request.kind) if request.kind else None
+        grant = self._create_report(row, request.kind) if request.kind else request.grant
         if request.announcement:
             builder = self._builder
             has_room = (
@@ -149,7 +149,8 @@ class FrameService:
             )
             if not (has_room and builder.add_announcement(request.announcement)):
                 return False
-            size = builder.beacon.copy_count * _COMMAND_BYTES
+            size = _ADMISSION_BYTES if type(request.announcement) is Admission else _COMMAND_BYTES
+            size *= builder.beacon.copy_count
             self._granted_us[row.address] += self._airtime.get_cell(size) - self._airtime.get_cell(
                 0
             )
@@ -158,16 +159,17 @@ class FrameService:
     def _create_report(self, row: SensorRow, kind: GrantKind) -> Grant:
         if kind == GrantKind.CALL:
             return Grant(row.address, Terms(kind), 1)
-        terms, body_bits = Terms(kind, self._sizer.get_report_tag_bits()), _REPORT_BITS
+        terms, body_bits = Terms(kind, self._sizer.get_report_tag_bits()), MAX_BODY_BITS
         if kind == GrantKind.ENVELOPE:
             planner, second = self._finder.envelopes, self._finder.second
             return planner.create_grant(row, second, terms.tag_bits, self._airtime.max_size)
         if kind == GrantKind.NEWEST_REPORT:
             body_bits = _NEWEST_BITS[row.has_long_readings]
-        elif kind != GrantKind.RATE_REPORT and row.has_copy:
-            body_bits = ORIGIN_REPORT_BITS
         size = min((terms.tag_bits + body_bits + 7) // 8, self._airtime.max_size)
-        return Grant(row.address, terms, size)
+        offset = row.stream_depth if kind in STREAM_KINDS else 0
+        if kind == GrantKind.BOUNDS_REPORT:
+            offset = get_selector(row.rate.stream_id)
+        return Grant(row.address, terms, size, offset=offset)
 
     def _add_grant(self, grant: Grant) -> bool:
         duty = self._finder.table.rows[grant.address].duty
@@ -199,7 +201,7 @@ class FrameService:
             grant = replace(grant, terms=terms, size=max(grant.size + 1, get_min_size(terms)))
         # A packet that few seconds can hold is cut, and increments or fragments complete it.
         if grant.size > (cut_size := self._airtime.get_capacity(builder.max_cell_us * 2 // 3)):
-            min_size = get_min_size(grant.terms) + SERIES_ID_BYTES
+            min_size = get_min_size(grant.terms) + INTRODUCTION_BYTES
             size = max(builder.get_max_size(block.end), cut_size, min_size)
             grant = replace(grant, size=min(grant.size, size))
         if is_added := self._add_grant(grant):

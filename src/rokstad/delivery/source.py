@@ -7,7 +7,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from rokstad.codec.packing import pack_symbols, unpack_symbols
-from rokstad.collector.backlog_guard import decode_unverified_starts
 from rokstad.configuration.model import Configuration
 from rokstad.delivery.cursor import LATEST
 from rokstad.delivery.messages import LinkDelta, LinkPoll, ReadRequest, Span
@@ -15,7 +14,6 @@ from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
 from rokstad.protocol.records import (
-    DEFERRED_BACKLOGS_KEY,
     Block,
     Branch,
     Envelope,
@@ -41,7 +39,7 @@ from rokstad.series.register import (
 from rokstad.series.seal_log import find_hidden_seconds
 from rokstad.series.stored import SpanPlan, StoredSeries
 from rokstad.series.view import SeriesView
-from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon, get_sealed_generation
+from rokstad.storage.summary import LATE_UPLOAD_KEY, get_sealed_generation
 
 # Streams that keep up are served from each sensor's newest blocks, with no disk read.
 _CACHED_BLOCK_COUNT = 3
@@ -186,19 +184,6 @@ class LinkSource:
         series = (self.get_series(each) for each in self._summary.lost if each < len(self.sensors))
         return min((each.late[0][0] for each in series if each.late), default=None)
 
-    def has_unverified_prefix(self, address: int, start: int, end: int = MAX_SECOND) -> bool:
-        """Return whether `[start, end)` has seconds before a first sample that a loss preceded.
-
-        An absent replica may hold readings of an earlier flash for them.
-        """
-        saved = self._summary.states.get(DEFERRED_BACKLOGS_KEY)
-        first_sample = self._summary.series_starts.get(address)
-        if saved is None or first_sample is None:
-            return False
-        valid_from, _ = get_installed_range(self.sensors[address])
-        is_prefix = max(start, valid_from, get_horizon(self._summary)) < min(first_sample, end)
-        return is_prefix and address in decode_unverified_starts(saved.value)
-
     def get_recent_blocks(self, address: int) -> Sequence[Block]:
         """Return the cached blocks of `address` that are wholly in its series."""
         blocks = self._recent_blocks.get(address, [])
@@ -324,9 +309,7 @@ class LinkSource:
         """Return the readable prefix of `span`, or record in `delta` why it has none."""
         address, start, end = span
         series = self.get_series(address)
-        if self._is_withheld(address) or (
-            not has_read_quorum and self.has_unverified_prefix(address, start)
-        ):
+        if self._is_withheld(address):
             delta.waiting[address] = None if start == MIN_SECOND else start
             return None
         start = series.clamp_to_start(start)

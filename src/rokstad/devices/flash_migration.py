@@ -52,5 +52,4 @@ def copy_version_1_samples(path: Path, installation: str, flash: Flash) -> None:
         cells.get(index % state.cell_count, OVERWRITTEN)
         for index in range(overwritten_count, count)
     ]
-    flash.start_series(first_second, overwritten_count)
-    flash.append_symbols(first_second + overwritten_count, np.array(symbols, np.int64))
+    flash.import_series(first_second, first_second + overwritten_count, np.array(symbols, np.int64))

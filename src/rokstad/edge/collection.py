@@ -13,8 +13,8 @@ from rokstad.protocol.records import Record
 from rokstad.replication.messages import TickBatch, TickReply
 from rokstad.series.branches import record_local_streams
 
-# An owner's generations count the replaced devices of its epoch, and rarely reach these.
-_GENERATIONS = range(31, 127)
+# An owner's generation is 0.
+_GENERATIONS = range(1, 127)
 
 
 class Collection:
@@ -48,6 +48,7 @@ class Collection:
             neighbourhood=neighbourhood,
             second=batch.ticks[0].second - 1,
             open_grants=batch.open_grants,
+            time_error=batch.time_error,
         )
         self.collector.restrict_to_edge(rng.choice(_GENERATIONS))
 

@@ -10,7 +10,6 @@ from rokstad.configuration.model import Configuration
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.delivery.source import LinkSource
-from rokstad.delivery.times import MIN_SECOND
 from rokstad.ownership.events import OwnedLink
 from rokstad.series.register import has_ended
 
@@ -82,7 +81,6 @@ def has_undecided_change(source: LinkSource, configuration: Configuration, secon
         not source.has_all_seals(configuration)
         or any(has_ended(each, second) or each.is_abandoned for each in source.unsealed)
         or bool(source.view.provisional)
-        or any(source.has_unverified_prefix(each.address, MIN_SECOND) for each in source.sensors)
     )
 
 

@@ -172,7 +172,7 @@ class CollectorDriver:
         collector.confirm_coverage(self._view.swap_coverage(covered))
         self._declare_losses(collector)
         self._repairing = find_missing_coverage(self._durable, self._repairing)
-        # Its successor knows each address's device, and collects what this one has deferred.
+        # Its successor has the whole rate table.
         self._is_outdated |= (
             self._reconciler.has_complete_metadata and not self._is_rate_table_complete
         )
@@ -207,6 +207,7 @@ class CollectorDriver:
             is_rate_table_complete=self._is_rate_table_complete,
             second=session.start_second,
             open_grants=session.inherited_grants,
+            time_error=session.time_error,
         )
         remote = self._context.runtime.workers.create_object(
             predictor.remote.worker,
@@ -274,7 +275,7 @@ class CollectorDriver:
         session.send_reply(result.beacons, grants)
         if self._overwritten:
             self._declare_losses(collector)
-        self._publisher.set_blocked(is_blocked=bool(result.deferred_addresses or self._overwritten))
+        self._publisher.set_blocked(is_blocked=bool(self._overwritten))
 
     def _convert_records(self, records: list[PackedRecord]) -> Sequence[PackedRecord]:
         """Return what to store of a tick's `records`, and queue the streams among them."""

@@ -95,7 +95,6 @@ class CollectorHost:
             collector.list_duplicate_addresses(),
             collector.get_open_grants(),
             collector.empty_slot_count,
-            collector.list_deferred_addresses(),
         )
 
     def _execute_request(self, object_id: int, request: messages.Request) -> messages.Result:
@@ -130,7 +129,7 @@ class CollectorHost:
                     summary=request.summary,
                     repairing=request.repairing,
                     is_rate_table_complete=request.is_rate_table_complete,
-                    has_complete_history=request.is_rate_table_complete,
+                    time_error=request.time_error,
                     neighbourhood=self._predictors[request.predictor_id],
                     second=request.second,
                     open_grants=request.open_grants,

@@ -15,7 +15,6 @@ from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.collector import risk
 from rokstad.collector.coverage import has_markers
-from rokstad.collector.identity import SupersededSeries
 from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, SpooledRecord, compute_identity
 from rokstad.protocol.envelopes import get_sort_key
 from rokstad.protocol.inventory import SensorInfo
@@ -96,15 +95,14 @@ def plan_upload(
     if plan.branches:
         return plan
     branches, records = dict(zip(indices, placed, strict=True)), plan.records
-    superseded, horizon = SupersededSeries(summary.states), get_horizon(summary)
+    horizon = get_horizon(summary)
     for index, device in located.items():
         address, rate = device.address, summary.rates.get(device.address)
         is_bound = device.streams or rate is None or rate.series_id in (0, device.series_id)
-        end = MAX_SECOND if is_bound else superseded.get_end(device.series_id)
-        if end is None:
+        if not is_bound:
             plan.unplaced_indices.append(index)
             continue
-        sensor = sensors[address]
+        sensor, end = sensors[address], MAX_SECOND
         # After a sealed end, a reading is stored but excluded. Before, it would move the end.
         if sensor.is_end_unsealed and sensor.valid_until is not None:
             end = min(end, sensor.valid_until)

@@ -18,7 +18,7 @@ class GatewaySession:
         # Whether the gateway waits for each commit.
         self.reports_commits = batch.reports_commits
         self.session = batch.session
-        self.budget = batch.budget
+        self.budget, self.time_error = batch.budget, batch.time_error
         self.start_second = batch.ticks[0].second - 1
         self.inherited_grants = self._open_grants = batch.open_grants
         self.start_time = self.contact_time = context.runtime.clock.now

@@ -18,9 +18,6 @@ from rokstad.ownership.quorum import QuorumWriter
 from rokstad.ownership.reports import Report, ReportRequester
 from rokstad.ownership.runtime import ShardContext
 from rokstad.protocol.records import (
-    ALL_BACKLOGS,
-    DEFERRED_BACKLOGS_KEY,
-    NO_BACKLOGS,
     LinkSummary,
     LostRange,
     Record,
@@ -50,8 +47,6 @@ from rokstad.storage.summary import (
     merge_summary,
 )
 
-# The sequence number of a revision that supersedes those of the same epoch's collector.
-_LAST_SEQUENCE = 1 << 62
 # Not empty from an epoch in which all disks were empty, until a majority has recovered.
 _NEW_LINK_KEY = "series/new-link/1"
 
@@ -157,7 +152,6 @@ class Reconciler:
         self._needs_merge, self._is_merging = False, True
         comparison = self._compare_reports(self._reports.copy())
         union, summaries = comparison.union, comparison.summaries
-        merge_records(union, self._update_deferral(comparison.reports, union))
         merge_records(union, self._update_new_link(comparison.reports, union))
         added = LinkSummary(lost=subtract_coverage(union.lost, self._durable.lost))
         merge_records(added, find_missing_metadata(self._durable, union))
@@ -199,23 +193,6 @@ class Reconciler:
             comparison.summaries[node] = replace(decoded[key], states=dict(report.summary.states))
             merge_records(comparison.union, report.summary.states.values())
         return comparison
-
-    def _update_deferral(self, reports: dict[str, Report], union: LinkSummary) -> list[Record]:
-        """Return the record that defers backlogs for an empty disk, or that ends a deferral."""
-        is_quorum = self._context.replica_set.is_quorum_without_newcomer
-        epoch_number = self._publisher.owned.epoch.number
-        saved = union.states.get(DEFERRED_BACKLOGS_KEY)
-        recovered = {node for node, report in reports.items() if report.is_recovered}
-        nonempty = {node for node, report in reports.items() if not report.has_empty_disk}
-        if self.has_complete_metadata or is_quorum(recovered):
-            if saved and saved.value != NO_BACKLOGS:
-                revision = epoch_number, _LAST_SEQUENCE
-                return [StateRecord(DEFERRED_BACKLOGS_KEY, revision, NO_BACKLOGS)]
-        # If all disks are empty, the link is new unless its gateway or its sensors show otherwise.
-        elif nonempty and not is_quorum(recovered | nonempty):
-            value = saved.value if saved and saved.value.startswith(ALL_BACKLOGS) else ALL_BACKLOGS
-            return [StateRecord(DEFERRED_BACKLOGS_KEY, (epoch_number, 0), value)]
-        return []
 
     def _update_new_link(self, reports: dict[str, Report], union: LinkSummary) -> list[Record]:
         epoch_number, saved = self._publisher.owned.epoch.number, union.states.get(_NEW_LINK_KEY)

@@ -58,6 +58,7 @@ class CreateCollector(_Message):
     is_rate_table_complete: bool
     second: int
     open_grants: OpenGrants | None
+    time_error: int = 0
 
 
 class ConfirmRecords(_Message):
@@ -127,7 +128,6 @@ class TickResult(_Message):
     duplicate_addresses: list[int]
     open_grants: OpenGrants
     empty_slot_count: int
-    deferred_addresses: list[int]
 
 
 class StatusReport(_Message):

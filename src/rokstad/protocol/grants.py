@@ -41,6 +41,8 @@ _MAX_DISTANCE_SECONDS = 1 << 35
 _HISTORY_LENGTH = 6
 # The unary code of new terms, if as many are known. Later indices have their value plus one.
 _NEW_TERMS_CODE = 2
+# The width of a selector.
+_SELECTOR_BITS = 16
 # The width of the profile of a grant that has a range.
 _RANGE_PROFILE_BITS = 7
 
@@ -82,9 +84,8 @@ FIRST_PACKET_MODES = {
 BLOCK_KINDS = frozenset((*FIRST_PACKET_MODES, GrantKind.INCREMENT, GrantKind.FRAGMENT))
 RANGE_KINDS = BLOCK_KINDS | {GrantKind.BRANCH}
 STREAM_KINDS = frozenset((GrantKind.STREAM_REPORT, GrantKind.IDENTITY_REPORT))
-# Only a device whose newest stream's id ends with the grant's `offset` answers these.
+# Only a device whose newest stream has the selector in the grant's `offset` answers these.
 SELECTIVE_KINDS = frozenset((GrantKind.BOUNDS_REPORT, GrantKind.BRANCH))
-SELECTOR_BITS = 16
 FIXED_SIZES = {GrantKind.CALL: 1, GrantKind.CLAIM: CLAIM_BYTES}
 _TAGGED_KINDS = frozenset(GrantKind) - BLOCK_KINDS - FIXED_SIZES.keys()
 REPORT_KINDS = _TAGGED_KINDS - {GrantKind.ENVELOPE, GrantKind.BRANCH}
@@ -135,6 +136,11 @@ def get_min_size(terms: Terms) -> int:
     if not terms.tag_bits:
         return 1
     return fields.get_min_packet_size(terms.tag_bits) + MAX_TRAILER_BYTES * terms.has_trailer
+
+
+def get_selector(stream_id: int) -> int:
+    """Return the `offset` of a grant that only the device with `stream_id` answers."""
+    return stream_id % (1 << _SELECTOR_BITS)
 
 
 def get_max_block_seconds(block_length: int) -> int:
@@ -254,7 +260,7 @@ class GrantCoder:
         if terms.kind in _OFFSET_ORDERS:
             writer.write_number(grant.offset, _OFFSET_ORDERS[terms.kind])
         elif terms.kind in SELECTIVE_KINDS:
-            writer.write_bits(grant.offset, SELECTOR_BITS)
+            writer.write_bits(grant.offset, _SELECTOR_BITS)
         elif terms.kind == GrantKind.ENVELOPE:
             self._write_envelope(writer, grant)
         self._position, self._delay = position, grant.delay
@@ -288,7 +294,7 @@ class GrantCoder:
         start, end = self._read_block(reader, key) if terms.kind in RANGE_KINDS else (0, 0)
         if _has_own_profile(terms, has_range):
             terms = terms._replace(profile=reader.read_bits(_RANGE_PROFILE_BITS))
-        offset = reader.read_bits(SELECTOR_BITS) if terms.kind in SELECTIVE_KINDS else 0
+        offset = reader.read_bits(_SELECTOR_BITS) if terms.kind in SELECTIVE_KINDS else 0
         if terms.kind in _OFFSET_ORDERS:
             offset = reader.read_number(_OFFSET_ORDERS[terms.kind])
         return Grant(address, terms, size, start, end, offset, self._delay)

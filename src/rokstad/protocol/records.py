@@ -15,11 +15,6 @@ from rokstad.protocol.streams import get_address
 Revision = tuple[int, int]
 # Rate records up to the revision of this empty state record may have successors that are lost.
 UNVERIFIED_RATES_KEY = "collector/unverified/1"
-# The addresses whose backlogs wait for a recovered majority: a MessagePack array, or one of the
-# two values below. The array of `decode_unverified_starts` may follow `ALL_BACKLOGS`.
-DEFERRED_BACKLOGS_KEY = "collector/deferred/1"
-ALL_BACKLOGS = b"*"
-NO_BACKLOGS = b""
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -101,10 +96,13 @@ class RateRecord(_Record, frozen=True, tag=3):
     revision: Revision
     active: Rate
     pending: Rate | None
-    # The device whose readings are stored. Records of radio format 1 have 0.
+    # The flash that a release before 0.3.0 has bound to the address, or 0.
     series_id: int = 0
     # The highest version that was active before. A new or restored flash has a lower one.
     previous_version: RateVersion = INITIAL_RATE.version
+    # The stream that may be admitted. No beacon from `stream_second` on has confirmed another.
+    stream_id: int = 0
+    stream_second: int = 0
 
     @property
     def highest_version(self) -> RateVersion:

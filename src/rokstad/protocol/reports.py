@@ -30,6 +30,10 @@ from rokstad.protocol.uplink import Identity
 
 # The `next_second` of a sensor that has taken no sample.
 NEVER_SAMPLED = -(1 << 35)
+# The bits of the longest body of a stream, bounds or rate report.
+MAX_BODY_BITS = 112
+# The usual size of the stream header in an introduction.
+INTRODUCTION_BYTES = 5
 # The width of a rate's digest.
 _DIGEST_BITS = 16
 # The tag length of an alert.

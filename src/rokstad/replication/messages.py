@@ -13,6 +13,7 @@ from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.radio_limits import validate_budget
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LogChunk
+from rokstad.protocol.streams import UNKNOWN_TIME_ERROR
 from rokstad.replication.comparison import SummaryPage, SummaryQuery
 from rokstad.replication.epochs import EPOCH_FIELD_LIMIT
 from rokstad.storage.batches import PackedRecord
@@ -289,6 +290,7 @@ class TickBatch(_GatewayRequest, frozen=True, tag=18):
     gateway_name: Annotated[str, msgspec.Meta(max_length=100)]
     recent_packet_count: int
     open_grants: OpenGrants | None = None
+    time_error: Annotated[int, msgspec.Meta(ge=0, le=UNKNOWN_TIME_ERROR)] = 0
 
     def __post_init__(self) -> None:
         _GatewayRequest.__post_init__(self)

@@ -5,7 +5,7 @@ tables.
 import enum
 
 from rokstad.protocol.beacon import ADMISSION_BITS, Acknowledgement, Admission
-from rokstad.protocol.grants import SELECTIVE_KINDS, SELECTOR_BITS, STREAM_KINDS, Grant, GrantKind
+from rokstad.protocol.grants import SELECTIVE_KINDS, STREAM_KINDS, Grant, GrantKind, get_selector
 
 
 class State(enum.Enum):
@@ -76,7 +76,7 @@ class AdmissionState:
         """Return what `grant` gets."""
         kind = grant.terms.kind
         if kind in SELECTIVE_KINDS:
-            is_selected = grant.offset == self.stream_id % (1 << SELECTOR_BITS)
+            is_selected = grant.offset == get_selector(self.stream_id)
             return Answer.FULL if is_selected else Answer.NONE
         default, exceptions = _ANSWERS[self.state]
         return Answer.HALF if kind == GrantKind.IDENTITY_REPORT else exceptions.get(kind, default)

@@ -197,10 +197,11 @@ class Flash:
         record = self._stream_journal.find_record(depth)
         return StreamHeader(*_STREAM_RECORD.unpack(record)) if record else None
 
-    def start_series(self, first_second: int, overwritten_count: int) -> None:
-        """Begin the series of an empty flash with `overwritten_count` OVERWRITTEN seconds."""
-        self._open_stream(first_second)
-        self._commit_head(_Head(start=first_second + overwritten_count, first_second=first_second))
+    def import_series(self, first_second: int, start: int, symbols: IntArray) -> None:
+        """Fill an empty flash without a stream, as a release did. `symbols` are from `start`."""
+        while len(symbols):
+            symbols = symbols[self._ring.write_symbols(symbols) :]
+        self._commit_head(_Head(start=start, first_second=first_second))
 
     def append_symbols(
         self, start: int, symbols: IntArray, clock_id: int = LINK_CLOCK_ID, time_error: int = 0

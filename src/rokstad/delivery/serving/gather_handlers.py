@@ -154,7 +154,6 @@ class GatherHandlers:
             served.source.get_series(
                 address, is_device_query=request.is_device_query, branch_id=request.branch_id
             ).is_fully_covered(request.start, request.end)
-            and not served.source.has_unverified_prefix(address, request.start, request.end)
             for address in addresses
         ):
             return served
