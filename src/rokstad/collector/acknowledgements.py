@@ -58,21 +58,21 @@ class Acknowledger:
         self._unsettled: dict[int, int] = {}
         # The value of `_since` after the remaining renewals, and the current one's next address.
         self._next_since, self._renewal_count, self._renewal_address = self._since, 0, 0
-        self.repeat_renewals()
+        self._repeat_renewals()
 
     @property
-    def is_renewing(self) -> bool:
-        """Whether the next beacon has a renewal that devices wait for."""
-        return bool(self._renewal_count or self._unsettled)
+    def is_awaited(self) -> bool:
+        """Whether a sensor that has stopped sampling waits for `_since` to rise."""
+        return any(self._rows[each].sampled_until is not None for each in self._unsettled)
 
-    def repeat_renewals(self) -> None:
+    def _repeat_renewals(self) -> None:
         """Renew the admissions with the next beacons."""
         self._renewal_count, self._renewal_address = _RENEWAL_COUNT * bool(self._settled), 0
 
     def record_admission(self, item: Admission, second: int) -> None:
         """Note that the beacon of `second` has `item`."""
         row = self._rows[item.address]
-        row.needs_admission = False
+        row.needs_admission = row.is_restarting = False
         self._settled.discard(item.address)
         self._unsettled.pop(item.address, None)
         if item.is_provisional:
@@ -86,9 +86,10 @@ class Acknowledger:
         """Add the renewal, the acknowledgement and the cell for claims that are due."""
         second = builder.beacon.second
         max_ranges = min(max(builder.max_beacon_size // 4 - 4, 1), _MAX_RANGES)
-        if self._unsettled and not self._renewal_count:
+        is_due = second >= self._due_second
+        if self._unsettled and not self._renewal_count and (is_due or self.is_awaited):
             self._raise_since()
-        if is_due := second >= self._due_second:
+        if is_due:
             self._round += 1
             self.is_claim_due |= not self._round % _RENEWAL_PERIOD
             if self.is_provisional or not self._round % _RENEWAL_PERIOD:
@@ -99,8 +100,8 @@ class Acknowledger:
             item = self._create_acknowledgement(second - 1, max_ranges)
             if item is None or self.is_provisional or builder.add_announcement(item):
                 # A sensor that has stopped sampling may be waiting for it.
-                is_awaited = any(row.sampled_until is not None for row in self._rows)
-                self._due_second = second + self._period // (1 + 3 * is_awaited)
+                has_stopped = any(row.sampled_until is not None for row in self._rows)
+                self._due_second = second + self._period // (1 + 3 * has_stopped)
         if self.is_claim_due and self._settled and not self._renewal_count:
             self.is_claim_due = not builder.add_grant(_CLAIM)
 
@@ -119,7 +120,7 @@ class Acknowledger:
             elif (second := rows[address].rate.stream_second) <= first_second:
                 self._next_since = max(self._next_since, second)
         if self._next_since > self._since:
-            self.repeat_renewals()
+            self._repeat_renewals()
 
     def _iterate_listed_rows(self) -> Iterable[SensorRow]:
         """Omit a device that has just reported, since it would report again."""

@@ -118,11 +118,15 @@ class BlockIncomplete(_Event, frozen=True):
 
 
 class ReportVerified(_Event, frozen=True):
-    """From the receiver: an authentic report. `depth` is that of a reported stream."""
+    """From the receiver: an authentic report. `depth` is that of a reported stream.
+
+    After one that `is_restart`, the device sends no block until it is admitted.
+    """
 
     address: int
     report: Report
     depth: int = 0
+    is_restart: bool = False
 
 
 class EnvelopeVerified(_Event, frozen=True):

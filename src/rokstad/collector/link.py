@@ -60,7 +60,7 @@ from rokstad.protocol.schedule import (
     BlockGrid,
     get_block_length,
 )
-from rokstad.protocol.streams import NO_PARENT
+from rokstad.protocol.streams import NO_PARENT, StreamHeader
 
 # A beacon that is not yet planned starts at least this long after the last tick.
 _BEACON_LEAD_SECONDS = 2
@@ -302,6 +302,7 @@ class LinkCollector:
     def _load_stream(self, table: RateTable, branch: Branch) -> None:
         """Follow a `branch` that is newer than the rate record, or a clock that went back."""
         entry, stream_id = table.entries[branch.address], branch.streams[-1].stream_id
+        entry.header = _get_header(branch)
         if entry.stream_id != stream_id or entry.stream_second > self.second + _BEACON_LEAD_SECONDS:
             # An operator may have chosen another device, which has another rate.
             entry.is_doubted |= entry.stream_id not in (0, *(s.stream_id for s in branch.streams))
@@ -495,7 +496,7 @@ class LinkCollector:
         if branch.stream_id != address:
             self._others.record_branch(branch, self.second, is_heard=False)
         elif row.rate.stream_id != stream_id:
-            row.needs_admission = True
+            row.needs_admission, row.rate.header = True, _get_header(branch)
             if row.rate.stream_id or not (inquiry and inquiry.events):
                 self.scheduler.resume_sensor(address)
             self.rate_controller.bind_stream(address, stream_id, self.second + _BEACON_LEAD_SECONDS)
@@ -521,7 +522,11 @@ class LinkCollector:
         if branch.stream_id != row.address:
             self._others.record_branch(branch, self.second, is_heard=True)
             row.has_second_device = True
-        elif row.presence is not Presence.PRESENT:
+            if row.is_restarting:  # An admission displaces no unreported device.
+                self.scheduler.request_stream(row.address, 0)
+            return
+        row.reported_second = self.second
+        if row.presence is not Presence.PRESENT:
             self._sensors.set_presence(row, Presence.PRESENT, self.second)
 
     def _add_records(self, records: list[Record]) -> None:
@@ -566,3 +571,8 @@ class LinkCollector:
         if memory != self._memory:
             self._memory, value = memory, msgspec.msgpack.encode(memory)
             self._records.append(StateRecord(MEMORY_KEY, self._get_revision(), value))
+
+
+def _get_header(branch: Branch) -> StreamHeader:
+    stream = branch.streams[-1]
+    return StreamHeader(stream.parent_id, stream.nonce, stream.start, stream.time_error)

@@ -33,6 +33,7 @@ from rokstad.protocol.rates import (
     StandingGrant,
 )
 from rokstad.protocol.records import LinkSummary, RateRecord, Revision
+from rokstad.protocol.streams import StreamHeader
 
 
 class RateState(enum.Enum):
@@ -47,13 +48,14 @@ class RateState(enum.Enum):
 
 @dataclass(slots=True)
 class RateEntry:
-    """One sensor's row. `stream_id` is the newest stream of its series, or 0."""
+    """One sensor's row. `stream_id` and `header` are of its series' newest stream, if any."""
 
     state: RateState
     stream_id: int = 0
     # See `RateRecord`. The stream is admitted once it equals `durable_stream_id`.
     stream_second: int = 0
     durable_stream_id: int = 0
+    header: StreamHeader | None = None
     series_id: int = 0
     active: Rate = INITIAL_RATE
     pending: Rate | None = None

@@ -191,6 +191,11 @@ class Receiver:
         ):
             yield alert
             yield from self._report_progress(block)
+        elif reports.read_alert_address(payload) == reports.get_restart_prefix(slot.address) and (
+            restart := self._receive_restart(slot, payload)
+        ):
+            yield restart
+            yield from self._report_progress(block)
         elif grant and block and slot.beacon_second is not None:
             yield from self._start_granted_reception(block, grant, slot.beacon_second, payload)
             yield from self._decode_block(block, slot)
@@ -199,6 +204,27 @@ class Receiver:
             yield events.PacketRefused(slot.address, Refusal.UNVERIFIED_RATE)
         else:
             yield from self._receive_standing(slot, payload)
+
+    def _receive_restart(self, slot: Slot, payload: bytes) -> ReceiverEvent | None:
+        """Return the outcome of a packet that has the form of a restart report."""
+        second, entry = slot.starts_us[0] // MICROSECONDS, self._rates[slot.address]
+        try:
+            tag, header = reports.decode_restart(payload, second)
+        except MalformedPacketError:
+            return None
+        self._statistics.record_packet("status", payload)
+        # A device that has only missed a renewal still has the known stream.
+        known, tag_bits = entry.header, reports.ALERT_TAG_BITS
+        is_known = known is not None and known[1:] == header[1:]
+        header = known if known and is_known else header._replace(parent_id=entry.stream_id)
+        identity = self._identities[slot.address]._replace(stream_id=header.stream_id)
+        expected = reports.compute_restart_tag(identity, second)
+        if self._decoder.can_test(tag_bits) and self._decoder.check_tag(
+            Mode.SYNDROME, tag_bits, expected, tag
+        ):
+            report = reports.StreamReport(header, reports.Parent.UNKNOWN)
+            return events.ReportVerified(slot.address, report, is_restart=True)
+        return events.PacketRefused(slot.address, Refusal.UNKNOWN_DEVICE)
 
     def _receive_presence(self, slot: Slot, second: int, payload: bytes) -> ReceiverEvent:
         self._statistics.record_packet("status", payload)

@@ -49,9 +49,9 @@ class Need(enum.IntEnum):
     CALL = enum.auto()
     ENVELOPE = enum.auto()
     NEWEST_READING = enum.auto()
-    # A command that changes limits, or an admission that a sensor waits for.
+    # A command that changes limits, or that a stopped sensor waits for.
     SETUP = enum.auto()
-    # The first admission at an address.
+    # An admission without which a device takes no acknowledgement.
     ADMISSION = enum.auto()
     COMMAND = enum.auto()
     # Any need from REPORT on, of a sensor that needs many attempts per answer.
@@ -123,7 +123,9 @@ class RequestFinder:
             yield self._create_request(Need.REPORT, row, kind)
         if row.presence is Presence.ABSENT or row.sampled_until is not None:
             yield self._create_call(row)
-        if not row.is_reachable or row.is_identifying:
+        # A restarted device would answer with its report again.
+        is_restarting = row.is_restarting and not row.rate.durable_stream_id
+        if not row.is_reachable or row.is_identifying or is_restarting:
             return
         if row.rate.command:
             yield self._create_command(row, row.rate.command)
@@ -291,7 +293,7 @@ class RequestFinder:
             return None
         if row.stream_attempts:
             # Two devices that are not admitted would collide, and an admitted one would not answer.
-            is_shared = row.has_second_device or row.stream_attempts % _IDENTITY_PERIOD == 0
+            is_shared = row.stream_attempts % (_IDENTITY_PERIOD - row.has_second_device) == 0
             return GrantKind.IDENTITY_REPORT if is_shared else GrantKind.STREAM_REPORT
         if row.needed_report == GrantKind.IDENTITY_REPORT:
             return row.needed_report
@@ -310,13 +312,16 @@ class RequestFinder:
         return GrantKind.RATE_REPORT if needs_rate else None
 
     def _create_admission(self, row: SensorRow) -> Request:
-        """The first one at an address can wait for a beacon, unless a lease or an end needs it."""
-        rate, second = row.rate, self.second
-        is_awaited = rate.stream_second or rate.active.grant or row.sampled_until is not None
-        is_awaited = is_awaited or row.has_second_device
-        request = self._create_request(Need.SETUP if is_awaited else Need.ADMISSION, row)
+        """A device that has reported needs it only for acknowledgements, so its blocks go first."""
+        rate, need, ready_second = row.rate, Need.REPORT, 0
+        has_ended = row.sampled_until is not None or row.series.valid_until <= self.second
+        is_awaited = has_ended or row.is_restarting or row.has_second_device
+        if row.reported_second is not None and not is_awaited:
+            need, ready_second = Need.ADMISSION, row.reported_second + self.grid.block_length
+        request = self._create_request(need, row, None, ready_second)
         item = Admission(row.address, rate.stream_id % (1 << ADMISSION_BITS), rate.is_frozen)
-        return request._replace(deadline=second if is_awaited else UNBOUNDED, announcement=item)
+        deadline = ready_second + self.grid.block_length * (need is Need.ADMISSION)
+        return request._replace(deadline=deadline, announcement=item)
 
     def _create_call(self, row: SensorRow) -> Request:
         length = self.grid.block_length

@@ -61,7 +61,7 @@ _SPARE_CREDIT_SHARE = 0.4
 # A retired sensor is called for as long as its flash may hold unacknowledged readings.
 _RETIREMENT_SECONDS = 72 * 3600
 # A stream report is granted this many times for a device that has asked to be identified.
-_STREAM_ATTEMPTS = 8
+_STREAM_ATTEMPTS = 11
 # The share of the airtime in which each need goes before the frontier's blocks.
 _SHARES = {
     Need.ALERT_ACKNOWLEDGEMENT: 1.0,
@@ -273,7 +273,7 @@ class Scheduler:
             case events.EnvelopeVerified() | events.ReportVerified(report=reports.Reading()):
                 (row := rows[event.address]).newest_second = self._second - BEACON_PERIOD_SECONDS
             case events.ReportVerified(report=reports.StreamReport()):
-                row = rows[event.address]
+                (row := rows[event.address]).is_restarting = event.is_restart
             case events.ReportVerified(report=reports.BoundsReport() as report):
                 (row := rows[event.address]).needed_report = None
                 if report.oldest_second > report.first_second:
@@ -348,7 +348,7 @@ class Scheduler:
         )
         if not (
             self._sync_count
-            or self.acknowledger.is_renewing
+            or self.acknowledger.is_awaited
             or second >= self._beacon_second + keepalive_seconds
             or any(deadline <= second for deadline in deadlines)
         ):

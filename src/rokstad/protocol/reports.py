@@ -2,6 +2,7 @@
 
     report:  tag | body
     alert:   address | age | tag | symbol
+    restart: complement of the address | tag | nonce | age | time error
     claim:   address
 
 Each fits one packet. A report's tag binds it to the beacon that granted it.
@@ -90,12 +91,16 @@ def create_rate_report(rate: Rate) -> RateReport:
     return RateReport(rate.version, zlib.crc32(pack_rate(rate)) % (1 << _DIGEST_BITS))
 
 
+def _write_header(writer: BitWriter, header: StreamHeader, second: int) -> None:
+    writer.write_bits(header.nonce, NONCE_BITS)
+    fields.write_symbol(writer, second - header.start)
+    writer.write_number(header.time_error)
+
+
 def _write_report(writer: BitWriter, report: Report, second: int) -> BitWriter:
     match report:
         case StreamReport(header=header):
-            writer.write_bits(header.nonce, NONCE_BITS)
-            fields.write_symbol(writer, second - header.start)
-            writer.write_number(header.time_error)
+            _write_header(writer, header, second)
             writer.write_unary(report.parent, max(Parent))
             if report.parent:
                 writer.write_bits(header.parent_id, STREAM_ID_BITS)
@@ -144,13 +149,17 @@ def decode_report(payload: bytes, second: int, terms: Terms) -> tuple[int, Repor
     return tag, BoundsReport(oldest_second - lost_count, oldest_second)
 
 
-def _read_stream_report(reader: BitReader, second: int) -> StreamReport:
+def _read_header(reader: BitReader, second: int) -> StreamHeader:
     nonce = reader.read_bits(NONCE_BITS)
     start = second - fields.validate_field("age", fields.read_symbol(reader), -(2**36), 2**36)
     time_error = fields.validate_field("time_error", reader.read_number(), 0, UNKNOWN_TIME_ERROR)
-    parent = Parent(reader.read_unary(max(Parent)))
+    return StreamHeader(NO_PARENT, nonce, start, time_error)
+
+
+def _read_stream_report(reader: BitReader, second: int) -> StreamReport:
+    header, parent = _read_header(reader, second), Parent(reader.read_unary(max(Parent)))
     parent_id = reader.read_bits(STREAM_ID_BITS) if parent else NO_PARENT
-    return StreamReport(StreamHeader(parent_id, nonce, start, time_error), parent)
+    return StreamReport(header._replace(parent_id=parent_id), parent)
 
 
 def encode_introduction(report: StreamReport, block_end: int) -> bytes:
@@ -193,6 +202,35 @@ def decode_alert(payload: bytes, second: int) -> tuple[int, Reading]:
     tag, symbol = reader.read_bits(ALERT_TAG_BITS), fields.read_symbol(reader)
     fields.validate_field("remaining_bits", reader.remaining_bits, 0, 7)
     return tag, Reading(second - age, symbol)
+
+
+def get_restart_prefix(address: int) -> int:
+    """Return what a restart report has in place of an alert's address."""
+    return (1 << _ADDRESS_BITS) - 1 - address
+
+
+def compute_restart_tag(identity: Identity, second: int) -> int:
+    """Return the tag of a restart report, which covers its fields through the stream's id."""
+    return identity.compute_tag(b"boot/5", second.to_bytes(8, signed=True), ALERT_TAG_BITS)
+
+
+def encode_restart(address: int, second: int, header: StreamHeader, tag: int) -> bytes:
+    """Return the report that replaces a block in `second`. It omits the parent."""
+    writer = BitWriter()
+    writer.write_bits(get_restart_prefix(address), _ADDRESS_BITS)
+    writer.write_bits(tag, ALERT_TAG_BITS)
+    _write_header(writer, header, second)
+    return writer.to_bytes()
+
+
+def decode_restart(payload: bytes, second: int) -> tuple[int, StreamHeader]:
+    """Return the tag, and the unverified header without a parent. Raises MalformedPacketError."""
+    reader = BitReader(payload)
+    reader.read_bits(_ADDRESS_BITS)
+    tag, header = reader.read_bits(ALERT_TAG_BITS), _read_header(reader, second)
+    padding = reader.read_bits(fields.validate_field("remaining_bits", reader.remaining_bits, 0, 7))
+    fields.validate_field("padding", padding, 0, 0)
+    return tag, header
 
 
 def encode_claim(address: int) -> bytes:

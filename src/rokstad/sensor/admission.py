@@ -14,6 +14,8 @@ class State(enum.Enum):
     UNREPORTED = enum.auto()
     REPORTED = enum.auto()
     ADMITTED = enum.auto()
+    # It was reported to an earlier session.
+    UNCONFIRMED = enum.auto()
     # Another device supplies the series.
     DISPLACED = enum.auto()
 
@@ -22,6 +24,7 @@ class Answer(enum.Enum):
     """What a device sends in a granted cell."""
 
     NONE = enum.auto()
+    # The presence byte, or in a block's cell a restart report.
     PRESENCE = enum.auto()
     # The full answer, half of the time, so that each of two devices is heard.
     HALF = enum.auto()
@@ -41,6 +44,7 @@ _ANSWERS = {
         },
     ),
     State.REPORTED: (Answer.FULL, {GrantKind.CLAIM: Answer.NONE}),
+    State.UNCONFIRMED: (Answer.FULL, {GrantKind.CLAIM: Answer.NONE}),
     State.ADMITTED: (
         Answer.FULL,
         {GrantKind.STREAM_REPORT: Answer.NONE, GrantKind.CLAIM: Answer.NONE},
@@ -72,6 +76,11 @@ class AdmissionState:
         """Whether the device asks to be identified."""
         return self.state is State.UNREPORTED or self.state is State.DISPLACED
 
+    @property
+    def takes_lease(self) -> bool:
+        """An unreported device risks one byte in its standing cell, so that it is noticed."""
+        return self.state is not State.UNCONFIRMED and self.state is not State.DISPLACED
+
     def choose_answer(self, grant: Grant) -> Answer:
         """Return what `grant` gets."""
         kind = grant.terms.kind
@@ -90,8 +99,8 @@ class AdmissionState:
 
     def start_session(self) -> None:
         """A new collector may not know the standing grant, so the lease waits for a renewal."""
-        if self.state is State.ADMITTED:
-            self.state = State.REPORTED
+        if not self.is_unknown:
+            self.state = State.UNCONFIRMED
 
     def apply_admission(self, item: Admission, second: int) -> None:
         """Take an admission for the own address, in the beacon of `second`."""

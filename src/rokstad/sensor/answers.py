@@ -83,6 +83,14 @@ class AnswerEncoder:
         tag = reports.compute_alert_tag(self.identity, crossing)
         return reports.encode_alert(self._provisioning.address, second, crossing, tag)
 
+    def encode_restart(self, second: int, max_size: int) -> bytes | None:
+        """Return the restart report for a cell in `second`, if it fits."""
+        header = self._flash.find_stream(0)
+        assert header is not None
+        tag = reports.compute_restart_tag(self.identity, second)
+        payload = reports.encode_restart(self._provisioning.address, second, header, tag)
+        return payload if len(payload) <= max_size else None
+
     def _encode_body(self, start: int, symbols: IntArray, *, is_continuation: bool) -> bytes:
         earlier = self._flash.read_block(start - 1, start) if is_continuation else None
         previous = MISSING if earlier is None else earlier.item()

@@ -58,7 +58,7 @@ _MAX_BACKOFFS = 6
 _MIN_WRITE_INTERVAL_SECONDS = 600
 # The presence byte replaces no answer to these.
 _UNTAGGED_KINDS = frozenset((GrantKind.INCREMENT, GrantKind.FRAGMENT))
-# An alert can replace the answer to these.
+# An alert or a restart report can replace the answer to these.
 _SUBSTITUTED_KINDS = frozenset(FIRST_PACKET_MODES) - {GrantKind.INTRODUCTION}
 
 # A grant, and the link time at which its answer starts.
@@ -187,9 +187,7 @@ class Sensor:
             if admission.is_unknown:
                 self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
             reception = Reception(acknowledged, self._turns)
-        # A collector that has not admitted the device may not know its standing grant. An
-        # unreported device risks one byte there, so that it is noticed.
-        if beacon.renews_lease and admission.state in (State.ADMITTED, State.UNREPORTED):
+        if beacon.renews_lease and admission.takes_lease:
             if second >= self._lease_end:
                 self._lease_start = second + 1
             self._lease_end = orders.lease_end
@@ -209,7 +207,10 @@ class Sensor:
             return None
         start_us = self._airtime.get_standing_start(second, grant)
         if state is State.UNREPORTED:
-            payload = self._encoder.encode_presence(self._beacon_second or 0, is_unknown=True)
+            payload = self._encoder.encode_restart(second, grant.size)
+            payload = payload or self._encoder.encode_presence(
+                self._beacon_second or 0, is_unknown=True
+            )
             return self._create_packet(start_us, payload)
         payload = self._substitute_alert(start_us, grant.size) or self._encoder.encode_block(
             second + 1 - length, symbols, rate,
@@ -255,7 +256,9 @@ class Sensor:
             answer is Answer.HALF and self._encoder.draw_number(second, 2)
         ):
             return None
-        if answer is not Answer.PRESENCE:
+        if answer is Answer.PRESENCE and kind in _SUBSTITUTED_KINDS:
+            payload = self._encoder.encode_restart(start_us // MICROSECONDS, grant.size)
+        elif answer is not Answer.PRESENCE:
             if kind in _SUBSTITUTED_KINDS:
                 payload = self._substitute_alert(start_us, grant.size)
             payload = payload or self._encoder.encode_answer(grant, second, self.settings)
