@@ -39,7 +39,8 @@ from rokstad.formats.scenario import Scenario, load_scenario
 from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, compute_identity
 from rokstad.processes import start_process
 from rokstad.protocol.inventory import SensorInfo, group_by_link
-from rokstad.protocol.records import Block, SeriesStart
+from rokstad.protocol.records import Block, SeriesStart, Stream
+from rokstad.protocol.streams import compute_stream_id
 from tests.support.cluster import ProcessCluster, run_command, start_cluster, wait_until
 from tests.support.devices import find_udp_address
 
@@ -98,7 +99,8 @@ def write_spool(path: Path, dam: str, directory: Path, start: int, second_count:
         blocks = [Block(sensor.address, start + low, start + high, pack_symbols(part))] * (
             low < high
         )
-        return DeviceRecords(sensor.address, compute_identity(sensor), 1, [*extra, *blocks])
+        stream = Stream(compute_stream_id(0, 0, start, 0), sensor.address, 0, 0, start, 0)
+        return DeviceRecords(sensor.address, compute_identity(sensor), [*extra, *blocks], (stream,))
 
     with closing(Spool(directory / SPOOL_FILE)) as spool:
         for link, members in group_by_link(sensors).items():

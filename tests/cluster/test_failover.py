@@ -7,7 +7,7 @@ import pytest
 
 from rokstad.collector.link import LinkCollector
 from rokstad.configuration.local_copy import CopyUpdate
-from rokstad.protocol.beacon import Renewal
+from rokstad.protocol.beacon import Acknowledgement
 from rokstad.protocol.records import Block, SeriesStart
 from rokstad.replication.coverage import count_readings
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND, ClusterOptions
@@ -274,7 +274,7 @@ def test_sensor_that_missed_the_renewals_of_a_new_owner_is_acknowledged_after_it
         sensor = field.devices[0].sensor
         update_settings = sensor._update_settings
         sensor._update_settings = lambda beacon, items: update_settings(
-            beacon, [item for item in items if not isinstance(item, Renewal)]
+            beacon, [item for item in items if not isinstance(item, Acknowledgement)]
         )
         cluster.coordinator.owners[LINK] = "B"
         cluster.run_for(220)

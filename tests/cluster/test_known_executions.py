@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.protocol.rates import Epoch, RateVersion
-from rokstad.protocol.records import DEFERRED_BACKLOGS_KEY, NO_BACKLOGS, SeriesStart, StateRecord
+from rokstad.protocol.records import SeriesStart
 from rokstad.replication.coverage import count_readings
 from tests.support.simulated_cluster.cluster import LINK, START_SECOND
 from tests.support.simulated_cluster.fixtures import (
@@ -45,10 +45,6 @@ def test_rollback_sequence_keeps_readings_rates_and_states(is_disk_empty):
         cluster.start_nodes("A")
         cluster.wait_until(lambda: cluster.get_owned_link().has_read_quorum)
         summary = cluster.get_owned_link().summary
-        if is_disk_empty:
-            # The second owner deferred backlogs for the empty disk, and A's return ended that.
-            deferral = StateRecord(DEFERRED_BACKLOGS_KEY, (2, 1 << 62), NO_BACKLOGS)
-            committed.states[DEFERRED_BACKLOGS_KEY] = deferral
         assert summary == committed
 
 

@@ -1,16 +1,11 @@
 """An acknowledgement covers only stored samples, and every collected device gets one."""
 
-import math
 
 import pytest
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from rokstad.formats.scenario import RadioSettings
-from rokstad.protocol.radio_profiles import RADIO_PROFILES
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import RateRecord, SeriesStart
-from rokstad.storage.summary import merge_records
-from tests.collector.test_devices import Rival
 from tests.support.link import START, LinkRun, create_values
 
 LOSSLESS = RadioSettings(loss=0.0)
@@ -25,15 +20,6 @@ def change_installation(run, epoch_number=2, **fields):
 
 def get_acknowledged_until(run):
     return run.field.devices[0].sensor.settings.acknowledged_until
-
-
-def test_successor_of_a_device_that_only_reported_delivers_its_earlier_samples():
-    run = LinkRun(create_values(3, 300), max_age=20)
-    run.field.devices[0].reboot(START + 100)
-    rate = run.run_until(90).get_sensor_rates()[0]
-    merge_records(run.summary, [SeriesStart(0, START + 60), RateRecord(0, (1, 99), rate, None, 7)])
-    run.start_collector(Epoch(2, 1))
-    assert run.run_to_completion().summary.series_starts[0] == START
 
 
 @pytest.mark.parametrize("first_contact", [0, 200])
@@ -70,25 +56,6 @@ def test_backlog_of_an_installation_precedes_the_samples_before_it(downtime_seco
     assert run.summary.covered[0] == [(START, START + 8000)]
 
 
-@pytest.mark.parametrize("restart_delay", [0, 1, 3])
-def test_device_whose_downtime_began_before_its_installation_is_collected(restart_delay):
-    values, downtime = create_values(1, 500), range(START + 22, START + 122)
-    values[22:122] = math.nan
-    run = LinkRun(values, max_age=8, radio=replace(LOSSLESS, **asdict(RADIO_PROFILES["fsk"])))
-    device = run.field.devices[0]
-    device.reboot(downtime.stop)
-    change_installation(run, valid_from=START + 62)
-    run.run_until(122)
-    # A simulated device never stops sampling, so its flash has no gap of its own.
-    device.flash.find_gap = lambda second: downtime if second < downtime.stop else range(0)
-    device.sensor._doubted_second = downtime.start
-    while 0 not in run.summary.series_starts:
-        assert run.run_until(run.elapsed_seconds + 1).elapsed_seconds < 300
-    run.run_until(run.elapsed_seconds + restart_delay).start_collector(Epoch(3, 1))
-    ((start, end),) = run.run_until(400).summary.covered[0]
-    assert start == START and end > START + 350
-
-
 @pytest.mark.parametrize("valid_until", [30, 60])
 def test_installation_that_ends_before_the_first_reading_of_its_link_is_collected(valid_until):
     run = LinkRun(create_values(3, 300), max_age=20)
@@ -102,18 +69,16 @@ def test_installation_that_ends_before_the_first_reading_of_its_link_is_collecte
 def test_ended_installation_is_acknowledged_although_a_failover_interrupted_its_admission():
     run = LinkRun(create_values(3, 600), max_age=20, radio=LOSSLESS)
     change_installation(run, valid_until=START + 5)
-    while not (0 in run.summary.rates and run.summary.rates[0].pending):
+    while not (0 in run.summary.rates and run.summary.rates[0].stream_id):
         assert run.run_until(run.elapsed_seconds + 1).elapsed_seconds < 100
     run.start_collector(Epoch(3, 1))
     assert get_acknowledged_until(run.run_until(300)) == START + 5
 
 
-def test_block_that_waited_for_the_rate_of_a_replaced_device_is_requested_again():
+def test_block_that_waited_for_the_rate_of_a_restarted_device_is_collected():
     run = LinkRun(create_values(6, 900), max_age=20, radio=LOSSLESS).run_until(300)
     boundary = run.grid.get_boundary(0, START + 340) - START
     run.run_until(boundary - 2).start_collector(Epoch(2, 1), is_rate_table_complete=False)
-    successor = Rival(run, offset=0.0)
-    run.run_until(boundary).field.devices[0].reboot(START + 9999)
-    run.run_until(800)
-    assert (run.ages[boundary - 2 : 700, 0] >= 0).all()
-    assert successor.sensor.settings.acknowledged_until > START + 700
+    run.run_until(boundary).field.devices[0].reboot(START + boundary + 5)
+    assert (run.run_until(800).ages[:700, 0] >= 0).all()
+    assert get_acknowledged_until(run) > START + 700

@@ -3,15 +3,23 @@
 import copy
 import random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from rokstad.codec.packing import unpack_symbols
+from rokstad.codec.quantizer import quantize_values
+from rokstad.formats.scenario import RadioSettings
+from rokstad.protocol.beacon import RateCommand
+from rokstad.protocol.grants import STREAM_KINDS
 from rokstad.protocol.link import Packet
+from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import Epoch
+from rokstad.protocol.streams import MIN_BRANCH_ID
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.flash import Flash, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
-from tests.support.link import LinkRun, create_values
+from tests.support.link import START, LinkRun, create_values
 
 
 class Rival:
@@ -19,7 +27,8 @@ class Rival:
 
     def __init__(self, run, offset=5.0, flash=None, **changes):
         provisioning = replace(provision_sensors(run.config)[0], **changes)
-        self.sensor = Sensor(provisioning, flash or create_memory_flash(random.Random(2)), 77)
+        self.flash = flash or create_memory_flash(random.Random(2))
+        self.sensor = Sensor(provisioning, self.flash)
         self._run, self._offset = run, offset
         run.transform_arrivals = self._add_packets
 
@@ -42,104 +51,181 @@ class Rival:
     def combine_packets(self, own, arrivals):
         return own + arrivals
 
-
-@pytest.mark.parametrize("has_failover", [False, True])
-def test_duplicate_is_reported_and_neither_stored_nor_acknowledged(has_failover):
-    run = LinkRun(create_values(6, 700), max_age=20).run_until(100)
-    rival = Rival(run)
-    if has_failover:
-        run.run_until(590).start_collector(Epoch(2, 1))
-    statuses = run.run_until(600).collector.get_sensor_statuses()
-    assert [status.has_duplicate_device for status in statuses] == [True] + [False] * 5
-    assert run.run_to_completion().ages[400:, 0].max() <= 40
-    assert rival.sensor.settings.acknowledged_until is None
-    run.transform_arrivals = list
-    assert not run.run_until(1100).collector.get_sensor_statuses()[0].has_duplicate_device
+    def assert_acknowledged_samples_are_stored(self, minimum_second):
+        """Compare the flash with the one branch that is not the series."""
+        run, until = self._run, self.sensor.settings.acknowledged_until
+        (key,) = [each for each in run.summary.branches if each >= MIN_BRANCH_ID]
+        assert until > START + minimum_second
+        assert not find_gaps(run.summary.covered[key], self.flash.bounds.first_second, until)
+        for block in run.branch_blocks:
+            expected = self.flash.read_block(block.start, block.end)
+            assert block.stream_id == key
+            np.testing.assert_array_equal(unpack_symbols([block.payload]), expected)
 
 
-def test_duplicate_does_not_take_over_seconds_that_are_stored_from_the_other_device():
-    run = LinkRun(create_values(6, 700), max_age=20).run_until(100)
-    rival = Rival(run)
-    run.run_until(300).field.devices[0].reboot(run.start + 9999)
-    assert run.run_until(700).collector.get_sensor_statuses()[0].has_duplicate_device
-    assert rival.sensor.settings.acknowledged_until is None
+def copy_flash(run, nonce=77):
+    device = run.field.devices[0]
+    device.take_samples(run.field._probes, run.field.second)
+    return Flash(copy.deepcopy(device.flash.device), nonce)
 
 
-@pytest.mark.parametrize("do_packets_collide", [False, True])
-def test_copies_of_one_flash_are_reported_and_not_stored_until_one_is_left(do_packets_collide):
-    run = LinkRun(create_values(6, 1900)).run_until(400)
-    rival = Rival(run, offset=0.0, flash=Flash(copy.deepcopy(run.field.devices[0].flash.device)))
-    rival._offset, run._check_block = 5.0, run.blocks.append
-
-    def remove_collisions(own, arrivals):
+def remove_collisions(run):
+    def combine_packets(own, arrivals):
         packets = own + arrivals
         starts = [each.time_us - run.airtime.get_duration(len(each.payload)) for each in packets]
         return [each for each, at in zip(packets, starts, strict=True) if starts.count(at) == 1]
 
+    return combine_packets
+
+
+@pytest.mark.parametrize("do_packets_collide", [False, True])
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("is_copy", [False, True], ids=["new_flash", "copied_flash"])
+def test_second_device_is_reported_and_stored_apart(is_copy, has_failover, do_packets_collide):
+    run = LinkRun(create_values(6, 1200), max_age=20).run_until(200)
+    flash = copy_flash(run) if is_copy else None
+    rival = Rival(run.run_until(230), flash=flash)
     if do_packets_collide:
-        rival.combine_packets = remove_collisions
-    assert run.run_until(1000).collector.list_duplicate_addresses() == [0]
-    covered = list(run.run_until(1100).summary.covered[0])
-    assert run.run_until(1400).summary.covered[0] == covered
+        rival.combine_packets = remove_collisions(run)
+    if has_failover:
+        run.run_until(990).start_collector(Epoch(2, 1))
+    statuses = run.run_until(1100).collector.get_sensor_statuses()
+    assert [status.has_duplicate_device for status in statuses] == [True] + [False] * 5
+    rival.assert_acknowledged_samples_are_stored(1040)
     run.transform_arrivals = list
-    assert run.run_until(1900).summary.covered[0][-1][1] > run.start + 1800
-    assert not run.collector.list_duplicate_addresses()
+    assert run.run_to_completion().ages[700:, 0].max() <= 40
+    assert not run.run_until(1400).collector.list_duplicate_addresses()
+
+
+@pytest.mark.parametrize("max_packet_bytes", [20, 255])
+@pytest.mark.parametrize("is_restored", [False, True], ids=["new_flash", "restored_flash"])
+def test_flash_that_lacks_collected_seconds_is_stored_apart(is_restored, max_packet_bytes):
+    radio = RadioSettings(max_packet_bytes=max_packet_bytes)
+    run = LinkRun(create_values(3, 900), max_age=20, radio=radio).run_until(100)
+    flash = copy_flash(run) if is_restored else None
+    run.run_until(200).field.devices[0].reboot(START + 9999)
+    covered = list(run.run_until(230).summary.covered[0])
+    rival = Rival(run, flash=flash)
+    assert run.run_until(800).collector.list_duplicate_addresses() == [0]
+    assert run.summary.covered[0] == covered and not run.summary.lost
+    rival.assert_acknowledged_samples_are_stored(740)
+
+
+def test_moved_flash_continues_the_series_with_its_backlog():
+    run = LinkRun(create_values(3, 600), max_age=20).run_until(100)
+    run.field.devices[0].reboot(START + 9999)
+    successor = Rival(run.run_until(300), offset=0.0, flash=copy_flash(run))
+    assert (run.run_until(500).ages[:460, 0] >= 0).all()
+    assert successor.sensor.settings.acknowledged_until > START + 420
+    assert not run.collector.list_duplicate_addresses() and len(run.summary.branches) == 3
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_original_that_missed_the_start_of_its_copy_takes_no_acknowledgement_of_it(has_failover):
+    run = LinkRun(create_values(3, 1000), max_age=20).run_until(200)
+    original, copied = run.field.devices[0], copy_flash(run)
+    # It keeps its RAM, and so its admission, but samples other values and hears nothing.
+    sensor, flash = original.sensor, original.flash
+    original.flash = copied
+    original.reboot(START + 200)
+    sensor.record_samples(START + 200, np.full(300, 7.0))
+    if has_failover:
+        run.run_until(450).start_collector(Epoch(2, 1))
+    rival = Rival(run.run_until(500))
+    rival.sensor, rival.flash = sensor, flash
+    while sensor.settings.acknowledged_until <= START + 200:
+        assert run.run_until(run.elapsed_seconds + 1).elapsed_seconds < 900
+    rival.assert_acknowledged_samples_are_stored(200)
+    run.run_until(990)
+    rival.assert_acknowledged_samples_are_stored(930)
+    assert (run.ages[:950, 0] >= 0).all()
 
 
 def test_device_admitted_after_a_backup_takes_no_acknowledgement_of_its_successor():
-    run = LinkRun(create_values(6, 800), max_age=20)
+    run = LinkRun(create_values(6, 1200), max_age=20)
     device = run.field.devices[0]
     device.reboot(run.start + 100)
     backup = copy.deepcopy(run.run_until(90).summary)
-    until = run.run_until(300).field.devices[0].sensor.settings.acknowledged_until
-    device.on_air_from = run.start + 500
-    run.run_until(430).summary, run.ages[:], run.blocks = backup, -1, []
-    run.start_collector(Epoch(2, 1))
-    successor = Rival(run, offset=0.0)
-    assert run.run_until(800).collector.list_duplicate_addresses() == [0]
-    assert successor.sensor.settings.acknowledged_until > run.start + 700
-    assert run.start + 200 < device.sensor.settings.acknowledged_until == until
+    sensor, flash = run.run_until(300).field.devices[0].sensor, device.flash
+    device.take_samples(run.field._probes, START + 300)
+    device.flash = create_memory_flash(random.Random(5))
+    device.reboot(START + 300)
+    run.summary, run.ages[:], run.blocks, run.acknowledgements = backup, -1, [], []
+    run.start_collector(Epoch(2, 1), is_rate_table_complete=False)
+    rival = Rival(run.run_until(500))
+    rival.sensor, rival.flash = sensor, flash
+    assert run.run_until(1100).collector.list_duplicate_addresses() == [0]
+    rival.assert_acknowledged_samples_are_stored(1040)
 
 
-def test_new_flash_takes_over_and_the_former_device_gets_no_more_acknowledgements():
-    run = LinkRun(create_values(6, 2000), max_age=20).run_until(200)
-    run.field.devices[0].reboot(run.start + 500)
-    successor = Rival(run.run_until(230), offset=0.0)
-    run.run_until(800)
-    assert run.summary.lost[0][0][1] == run.start + 230 and (run.ages[230:760, 0] >= 0).all()
-    assert successor.sensor.settings.acknowledged_until > run.start + 700
-    # The former device answers only every second of the claims, which follow the renewals.
-    while not run.collector.get_sensor_statuses()[0].has_duplicate_device:
-        assert run.run_until(run.elapsed_seconds + 10).elapsed_seconds < 2000
-    assert run.field.devices[0].sensor.settings.acknowledged_until <= run.start + 200
+def test_restart_costs_the_other_sensors_no_packet():
+    run = LinkRun(create_values(60, 900), radio=RadioSettings(loss=0.0)).run_until(400)
+    count, status_count = len(run.beacons), run.counters["status_packets"]
+    for index in range(5):
+        run.run_until(400 + 50 * index).field.devices[7 * index].reboot(run.field.second + 3)
+    run.run_until(880)
+    assert run.counters["status_packets"] - status_count <= 2 * 5
+    assert not any(
+        g.terms.kind in STREAM_KINDS for each in run.beacons[count:] for g in each.grants
+    )
+    assert run.ages[400:800].max() <= 75
+    assert all(each.sensor.settings.acknowledged_until > START + 760 for each in run.field.devices)
 
 
-def test_successor_that_waits_for_its_admission_is_no_duplicate():
-    run = LinkRun(create_values(3, 500), max_age=20).run_until(100)
-    run.field.devices[0].reboot(run.start + 9999)
-    successor = Rival(run, offset=0.0)
+@pytest.mark.parametrize("loss", [0.0, 0.3])
+def test_restarts_that_no_collector_heard_are_one_branch_with_their_time_errors(loss):
+    run = LinkRun(create_values(3, 600), max_age=20, radio=RadioSettings(loss=loss)).run_until(100)
+    device = run.field.devices[0]
+    for second in range(100, 200, 5):
+        device.take_samples(run.run_until(second).field._probes, START + second)
+        device.reboot(START + 200)
     run.is_replicating = False
-    while not run.collector.scheduler.session.generation:
-        assert run.run_until(run.elapsed_seconds + 1).elapsed_seconds < 300
-    run.run_until(run.elapsed_seconds + 20).is_replicating = True
-    for second in range(run.elapsed_seconds, 400):
-        assert not run.run_until(second).collector.list_duplicate_addresses()
-    assert successor.sensor.settings.acknowledged_until > run.start + 300
+    run.run_until(210).is_replicating = True
+    assert sorted(run.run_to_completion().summary.branches) == [0, 1, 2]
+    assert run.summary.branches[0].streams[-1].stream_id == device.flash.stream_id
 
 
-@pytest.mark.parametrize("seed", [4, 6])
-def test_concurrent_takeovers_displace_no_successor(seed):
-    run, rng = LinkRun(create_values(8, 1400), seed=seed).run_until(100), random.Random(seed)
-    for round_number in (1, 2, 3):
-        for device in run.field.devices:
-            run.run_until(run.elapsed_seconds + rng.randint(0, 3))
-            device.take_samples(run.field._probes, run.field.second)
-            device.flash = create_memory_flash(rng)
-            device.reboot(run.field.second + 2)
-        for second in range(start := run.elapsed_seconds, start + 400):
-            assert not run.run_until(second).collector.list_duplicate_addresses()
-        assert (run.ages[start : start + 300] >= 0).all()
-        assert run.collector.scheduler.session.generation == 8 * round_number
+def test_sensors_that_restart_every_minute_are_collected_and_acknowledged():
+    run, rng = LinkRun(create_values(20, 1200), max_age=20), random.Random(1)
+    for second in range(50, 1100, 3):
+        device = rng.choice(run.run_until(second).field.devices)
+        device.take_samples(run.field._probes, START + second)
+        device.reboot(START + second + rng.randrange(5))
+        if second % 200 == 2:
+            run.start_collector(Epoch(second, 1), open_grants=run.collector.get_open_grants())
+    assert len({each[0] for each in run.acknowledgements if each[2] > START + 700}) == 20
+    assert sorted(run.run_to_completion(200).summary.branches) == list(range(20))
+
+
+def test_edge_collects_restarted_sensors_without_a_command_and_acknowledges_nothing():
+    run = LinkRun(create_values(20, 900), max_age=20).run_until(300)
+    run.start_collector(run.epoch, open_grants=run.collector.get_open_grants())
+    run.collector.restrict_to_edge(5)
+    rates = copy.deepcopy(run.summary.rates)
+    run.run_until(320)
+    acknowledgement_count, beacon_count = len(run.acknowledgements), len(run.beacons)
+    for device in run.field.devices:
+        device.take_samples(run.field._probes, START + 320)
+        device.reboot(START + 330)
+    assert run.run_until(600).ages[400:560].min() >= 0 and run.ages[400:560].max() <= 40
+    items = [item for each in run.beacons[beacon_count:] for item in each.announcements]
+    assert RateCommand not in map(type, items) and run.beacons[-1].renews_lease
+    assert len(run.acknowledgements) == acknowledgement_count
+    run.summary.rates = rates
+    run.start_collector(Epoch(2, 1))
+    run.run_to_completion(200)
+
+
+def test_alert_of_a_restarted_sensor_does_not_wait_for_its_block():
+    values = create_values(3, 500)
+    run = LinkRun(values, radio=RadioSettings(loss=0.0))
+    second = run.grid.get_boundary(0, START + 380) - START + 4
+    values[second + 25, 0] = 5000
+    run.collector.set_limits([(None, 9000)] * 3)
+    device = run.run_until(second).field.devices[0]
+    device.take_samples(run.field._probes, START + second)
+    device.flash.append_symbols(START + second, quantize_values(values[second, :1]), time_error=1)
+    assert 0 <= run.run_until(second + 40).ages[second + 25, 0] <= 10
 
 
 @pytest.mark.parametrize(

@@ -11,8 +11,7 @@ from tests.collector.test_rate_versions import NEXT_EPOCH, get_stable_address, p
 from tests.support.link import LinkRun, create_values
 
 RESETS = {
-    "takeover": lambda table, address: table.bind_series(address, 7),
-    "revocation": lambda table, address: table.revoke_admission(address),
+    "restart": lambda table, address: table.bind_stream(address, 7, 0),
     "snapshot": lambda table, address: table.adopt_report(
         address, create_rate_report(INITIAL_RATE)
     ),

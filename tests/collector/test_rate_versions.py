@@ -10,7 +10,8 @@ from rokstad.collector.events import ReportVerified
 from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol.grants import FIRST_PACKET_MODES
 from rokstad.protocol.rates import Coding, Epoch, Mode, RateVersion
-from rokstad.protocol.reports import SeriesReport, create_rate_report
+from rokstad.protocol.reports import Parent, StreamReport, create_rate_report
+from rokstad.protocol.streams import StreamHeader
 from rokstad.sensor.answers import AnswerEncoder
 from tests.support.link import START, LinkRun, create_values
 
@@ -123,9 +124,10 @@ def test_report_that_precedes_a_command_keeps_the_change_pending(run):
 
 
 def test_authentic_but_invalid_report_is_refused(run, monkeypatch):
-    report = SeriesReport(1, START + 5000, START + 5000)
+    report = StreamReport(StreamHeader(0, 1, START, 32), Parent.NONE)
     monkeypatch.setattr(AnswerEncoder, "_create_report", lambda *_: report)
     run.summary.rates.clear()
+    run.summary.branches.clear()
     rates = copy.copy(run.summary.rates)
     run.start_collector(NEXT_EPOCH, is_rate_table_complete=False)
     assert run.run_until(470).counters["malformed_packets"]

@@ -64,7 +64,7 @@ def test_new_collector_requests_the_first_blocks_that_its_predecessor_lost():
 
 def test_stopped_sensor_is_acknowledged_although_a_failover_interrupted_its_admission():
     run = LinkRun(create_values(6, 10), max_age=20, radio=RadioSettings(loss=0.0))
-    while (run.ages < 0).any() or not any(each.pending for each in run.summary.rates.values()):
+    while (run.ages < 0).any() or not any(each.stream_id for each in run.summary.rates.values()):
         assert run.run_until(run.elapsed_seconds + 1).elapsed_seconds < 100
     run.start_collector(Epoch(2, 1))
     run.run_to_completion(120)

@@ -5,25 +5,18 @@ import os
 import random
 import shutil
 import sqlite3
-import time
 from contextlib import closing
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from rokstad.codec.quantizer import MISSING, OVERWRITTEN
+from rokstad.codec.quantizer import OVERWRITTEN
 from rokstad.devices.file_flash import (
-    _WRITE_MARK,
-    _WRITE_MARK_OFFSETS,
-    FileDevice,
     Installation,
     open_flash,
 )
 from rokstad.errors import InvalidInputError, RokstadError
-from rokstad.machine_clocks import derive_clock_id, read_monotonic_us
-from rokstad.sensor.flash import Flash
-from rokstad.sensor.settings import Settings, encode_settings
 
 RELEASED_FLASH = Path(__file__).parents[1] / "release" / "node-0.1.0" / "sensor.flash"
 RNG = random.Random(1)
@@ -97,45 +90,6 @@ def test_a_flipped_bit_in_the_file_makes_one_group_lost(path):
         assert flash.read_block(0, 40).tolist() == expected
 
 
-def test_only_the_downtime_of_an_untouched_file_is_missing(tmp_path):
-    start, backup = int(time.time()) - 2, tmp_path / "backup"
-    names = "untouched", "overwritten", "renamed", "unmarked", "unmarked-overwritten"
-    for name in names:
-        with open_flash(tmp_path / name, OWNER, RNG) as flash:
-            flash.append_symbols(start, np.arange(int(time.time()) + 2 - start))
-        if "unmarked" in name:
-            with (tmp_path / name).open("r+b") as file:
-                file.seek(4080)
-                file.write(b"\xff" * 16)
-    shutil.copy2(tmp_path / "renamed", tmp_path / "copy")
-    time.sleep(3.1)
-    for name in ("overwritten", "unmarked-overwritten"):
-        shutil.copy2(shutil.copy2(tmp_path / name, backup), tmp_path / name)
-    (tmp_path / "renamed").replace(backup).replace(tmp_path / "renamed")
-    symbols = {}
-    for name in (*names, "copy"):
-        with open_flash(tmp_path / name, OWNER, RNG):
-            pass
-        with open_flash(tmp_path / name, OWNER, RNG) as flash:
-            flash.append_symbols(start + 400, np.arange(1))
-            assert flash.read_block(start, start + 3).tolist() == [0, 1, 2]
-            symbols[name] = flash.read_block(start + 399, start + 400).item()
-    assert symbols.pop("untouched") == symbols.pop("unmarked") == MISSING
-    assert set(symbols.values()) == {OVERWRITTEN}
-
-
-@pytest.mark.parametrize("owner", [OWNER, Installation("readdressed", "a")])
-def test_a_restored_file_takes_the_samples_from_before_it_was_opened(path, tmp_path, owner):
-    with open_flash(path, OWNER, RNG) as flash:
-        flash.append_symbols(0, np.arange(2))
-    copy_path, start_us = shutil.copy(path, tmp_path / "copy"), read_monotonic_us() - 5_000_000
-    with open_flash(copy_path, owner, RNG, may_reassign=True, start_us=start_us) as flash:
-        first_second, clock_id = start_us // 1_000_000 + 1, derive_clock_id()
-        flash.append_symbols(first_second, np.arange(8), clock_id)
-        flash.stamp_samples(clock_id, first_second + 8, 108)
-        assert flash.read_block(2, 108).tolist() == [OVERWRITTEN] * 98 + list(range(8))
-
-
 def test_a_wrapped_version_1_ring_keeps_its_backlog_and_first_second(path):
     shutil.copy(RELEASED_FLASH, path)
     state = {"installation": "a", "cell_count": 856, "bounds": [5000, 7000]}
@@ -146,48 +100,20 @@ def test_a_wrapped_version_1_ring_keeps_its_backlog_and_first_second(path):
     with open_flash(path, OWNER, RNG) as flash:
         assert (flash.bounds, flash.get_oldest_second()) == ((5000, 7000), 6400)
         assert flash.read_block(6399, 7000).tolist() == [OVERWRITTEN, *range(6400, 7000)]
+        assert flash.find_stream(0)[::2] == (flash.series_id, 7000)
 
 
-def test_file_of_layout_version_2_keeps_its_series_and_gets_the_current_label(path, monkeypatch):
+@pytest.mark.parametrize("version", [2, 3])
+def test_file_of_an_earlier_layout_continues_its_series_in_a_stream(path, monkeypatch, version):
     with monkeypatch.context() as patch:
-        patch.setattr("rokstad.devices.file_flash.FORMAT_VERSION", 2)
+        patch.setattr("rokstad.devices.file_flash.FORMAT_VERSION", version)
         with open_flash(path, OWNER, RNG) as flash:
             flash.append_symbols(0, np.arange(3))
+    os.truncate(path, 693 * 4096)
     for _ in range(2):
         with open_flash(path, OWNER, RNG) as reopened:
-            assert reopened.series_id == flash.series_id
             assert reopened.read_block(0, 3).tolist() == [0, 1, 2]
-    assert path.read_bytes().count(b"RKfl\x03") == 2
-
-
-def test_flipped_bit_in_the_write_mark_is_not_taken_for_a_copy(tmp_path):
-    with open_flash(tmp_path / "flash", OWNER, RNG):
-        pass
-    with (tmp_path / "flash").open("r+b") as file:
-        device = FileDevice(file)
-        status = device.read_status()
-        for offset in range(4056, 4096):
-            [byte] = device.read_bytes(0, offset, 1)
-            for mask in (1, 128, 0):
-                os.pwrite(file.fileno(), bytes([byte ^ mask]), offset)
-                assert not device.was_replaced(status, 0), offset
-
-
-@pytest.mark.parametrize(
-    "acknowledgement_delay",
-    [0, pytest.param(60, marks=pytest.mark.xfail(strict=True, reason="N263: taken for a copy"))],
-)
-def test_final_acknowledgement_without_a_write_mark_is_no_copy(path, acknowledgement_delay):
-    with open_flash(path, OWNER, RNG):
-        pass
-    with path.open("r+b") as file:
-        # The file may have been written up to 60 s before `second`, so a slow disk has 30 s.
-        flash, second = Flash(device := FileDevice(file)), int(time.time()) + 30
-        flash.append_symbols(second - acknowledgement_delay, np.array([7]))
-        settings = Settings(acknowledged_until=flash.bounds.next_second, beacon_second=second)
-        flash.write_settings(encode_settings(settings))
-        # Release a51c5a4 wrote no write mark.
-        for offset in _WRITE_MARK_OFFSETS:
-            device.overwrite_bytes(0, offset, b"\xff" * _WRITE_MARK.size)
-    with open_flash(path, OWNER, RNG) as reopened:
-        assert reopened.series_id == flash.series_id
+            stream = reopened.find_stream(0)
+            assert (stream.parent_id, stream.start) == (flash.series_id, 3)
+            assert reopened.find_stream(1) is None
+    assert path.read_bytes().count(b"RKfl\x04") == 2

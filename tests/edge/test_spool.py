@@ -23,7 +23,7 @@ def create_chunk(start, length=10, sensor_count=1):
     rng = np.random.default_rng(start)
     payloads = (pack_symbols(rng.integers(-8, 8, length)) for _ in range(sensor_count))
     blocks = (Block(index, start, start + length, each) for index, each in enumerate(payloads))
-    return Chunk([DeviceRecords(block.stream_id, 0, 1, [block]) for block in blocks])
+    return Chunk([DeviceRecords(block.stream_id, 0, [block], ()) for block in blocks])
 
 
 @pytest.fixture

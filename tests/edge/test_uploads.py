@@ -9,9 +9,7 @@ from msgspec.structs import replace
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.codec.quantizer import ABSENT
 from rokstad.collector import risk
-from rokstad.collector.identity import SupersededSeries
 from rokstad.ownership.edge_uploads import (
-    create_binding,
     create_risk_record,
     plan_upload,
     validate_chunk,
@@ -21,19 +19,25 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import (
     Block,
+    Branch,
     Envelope,
     LinkSummary,
     NewestReading,
     SeriesStart,
+    Stream,
     TimeErrorRange,
 )
+from rokstad.protocol.streams import MIN_BRANCH_ID, compute_stream_id
 from rokstad.series.branches import BranchRecorder
 from rokstad.series.view import SeriesView
 from rokstad.storage.summary import merge_records
 from tests.support.streams import create_stream
 
 SENSOR = SensorInfo("s", "dam", "link", "strain", address=0)
-SERIES_ID = 7
+STREAM, OTHER_STREAM = (
+    Stream(compute_stream_id(0, nonce, 100, 0), 0, 0, nonce, 100, 0) for nonce in (7, 8)
+)
+BRANCH = Branch(0, (0, 1), (STREAM,))
 
 
 def create_block(start, end):
@@ -41,19 +45,22 @@ def create_block(start, end):
     return Block(0, start, end, pack_symbols(np.arange(start, end)))
 
 
-def create_chunk(*records, sensor=SENSOR, series_id=SERIES_ID):
-    return Chunk([DeviceRecords(0, compute_identity(sensor), series_id, list(records))])
+def create_chunk(*records, sensor=SENSOR, stream=STREAM):
+    return Chunk([DeviceRecords(0, compute_identity(sensor), list(records), (stream,))])
 
 
 def create_summary(*records):
     summary = LinkSummary()
-    merge_records(summary, [create_binding(0, SERIES_ID), SeriesStart(0, 100), *records])
+    merge_records(summary, [BRANCH, SeriesStart(0, 100), *records])
     return summary
 
 
 def select_new_records(chunk, sensors, summary):
     view = SeriesView(sensors, summary)
     plan = plan_upload(chunk, sensors, view, BranchRecorder(view))
+    if plan.branches:
+        merge_records(summary, plan.branches)
+        return select_new_records(chunk, sensors, summary)
     return plan.records, plan.unplaced_indices
 
 
@@ -89,17 +96,16 @@ def test_readings_of_another_installation_at_the_address_are_not_stored(change):
     assert select_new_records(chunk, [], LinkSummary()) == ([], [0])
 
 
-def test_replaced_device_counts_until_its_successor_and_an_unknown_one_not_at_all():
-    summary = create_summary(SupersededSeries({}).record_takeover(5, 120, (1, 1)))
-    for series_id, expected in (5, ([create_block(100, 120)], [])), (6, ([], [0])):
-        chunk = create_chunk(create_block(100, 140), series_id=series_id)
-        assert select_new_records(chunk, [SENSOR], summary) == expected
+def test_second_device_is_stored_under_its_own_branch():
+    chunk = create_chunk(create_block(100, 140), stream=OTHER_STREAM)
+    (block,), unplaced = select_new_records(chunk, [SENSOR], create_summary())
+    assert block.stream_id >= MIN_BRANCH_ID and (block.start, block.end, unplaced) == (100, 140, [])
 
 
 def test_first_device_of_an_address_is_bound_with_its_readings():
     records = [SeriesStart(0, 100), create_block(100, 110)]
     actual = select_new_records(create_chunk(*records), [SENSOR], LinkSummary())
-    assert actual == ([create_binding(0, SERIES_ID), *records], [])
+    assert actual == (records, [])
 
 
 @pytest.mark.parametrize(
@@ -137,9 +143,14 @@ def test_edge_can_only_lower_the_allowance_and_not_beyond_the_overdraft():
 
 def test_merged_chunk_has_the_runs_of_each_device():
     chunks = [create_chunk(create_block(*each)) for each in ((110, 120), (100, 110), (130, 140))]
-    chunks += [create_chunk(create_block(120, 130), series_id=8), Chunk([], risk_balance=-1.0)]
+    chunks += [
+        create_chunk(create_block(120, 130), stream=OTHER_STREAM),
+        Chunk([], risk_balance=-1.0),
+    ]
     merged = merge_chunks(chunks)
-    actual = [(each.series_id, [(b.start, b.end) for b in each.records]) for each in merged.devices]
+    actual = [
+        (each.streams[0].nonce, [(b.start, b.end) for b in each.records]) for each in merged.devices
+    ]
     assert actual == [(7, [(100, 120), (130, 140)]), (8, [(120, 130)])]
     assert unpack_symbols([merged.list_blocks()[0].payload]).tolist() == list(range(100, 120))
     assert merged.risk_balance == -1.0

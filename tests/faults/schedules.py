@@ -16,7 +16,7 @@ from rokstad.protocol.rates import Session
 from rokstad.protocol.schedule import ALERT_BYTES, Airtime, AlertCells, get_lease_seconds
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.provisioning import Provisioning
-from rokstad.sensor.settings import Admission, Settings
+from rokstad.sensor.settings import Settings
 from rokstad.simulation.field import LinkField
 from tests.faults.history import Schedule
 
@@ -130,8 +130,7 @@ def _holds_cell(sensor: Sensor, second: int, leased_seconds: dict[Session, set[i
     own, settings = sensor._provisioning, sensor.settings
     coding, grant = settings.rate.coding, settings.rate.grant
     has_lease = sensor._lease_start <= second < sensor._lease_end or (
-        settings.admission == Admission.ADMITTED
-        and second in leased_seconds.get(settings.session, ())
+        sensor.admission.takes_lease and second in leased_seconds.get(settings.session, ())
     )
     rank = own.address // own.rotation.block_length
     return (

@@ -13,7 +13,7 @@ from rokstad.protocol import envelopes
 from rokstad.protocol.bits import MalformedPacketError
 from rokstad.protocol.grants import MAX_ENVELOPE_SECONDS, Grant, GrantKind, Terms
 from rokstad.sensor.flash import create_memory_flash
-from tests.sensor.test_sensor import SESSION, boot_sensor, deliver_beacon
+from tests.sensor.test_sensor import SESSION, boot_sensor, create_admission, deliver_beacon
 from tests.support.strategies import seeded
 
 TERMS = Terms(GrantKind.ENVELOPE, 32)
@@ -23,8 +23,9 @@ SAMPLES = st.lists(st.floats(-50, 50) | st.floats(), min_size=1, max_size=40)
 
 def request_envelope(values, *, flash_capacity=1000, size=40, start=START, **fields):
     """Return the payload with which a sensor answers, and the grant."""
-    sensor = boot_sensor(create_memory_flash(random.Random(1), flash_capacity))
+    sensor = boot_sensor(flash := create_memory_flash(random.Random(1), flash_capacity))
     sensor.record_samples(START, np.array(values, float))
+    deliver_beacon(sensor, 100, create_admission(flash.stream_id))
     grant = Grant(3, TERMS, size, start, **fields)
     if deliver_beacon(sensor, BEACON_SECOND, grants=(grant,)) is None:
         return None, grant
@@ -87,11 +88,12 @@ def test_the_roughness_ignores_slopes_and_older_samples():
 @pytest.mark.parametrize("change", [{"start": START + 1}, {"end": 399}, {"bounds": (-99, 99)}])
 def test_the_tag_covers_the_request(change):
     sensor = boot_sensor(create_memory_flash(random.Random(1), 1000))
+    sensor.record_samples(START, np.zeros(1))
     payload, grant = request_envelope(np.zeros(300))
 
     def is_authentic(grant):
         tag, report = envelopes.decode_envelope(payload, grant, BEACON_SECOND)
-        identity = sensor._encoder.identity
+        identity = sensor._encoder.identity._replace(stream_id=sensor.admission.stream_id)
         return tag == envelopes.compute_envelope_tag(
             identity, BEACON_SECOND, SESSION, grant, report
         )

@@ -13,18 +13,27 @@ from rokstad.codec.quantizer import MISSING
 from rokstad.protocol import reports, uplink
 from rokstad.protocol.beacon import (
     Acknowledgement,
+    Admission,
     AlertAcknowledgement,
     Beacon,
     Bias,
+    BranchAcknowledgement,
     RateCommand,
-    Renewal,
-    Token,
     decode_beacon,
     encode_beacon,
 )
 from rokstad.protocol.bits import MalformedPacketError
 from rokstad.protocol.bodies import decode_body, encode_body, get_max_body_size
-from rokstad.protocol.grants import BLOCK_KINDS, FIXED_SIZES, REPORT_KINDS, Grant, GrantKind, Terms
+from rokstad.protocol.grants import (
+    FIXED_SIZES,
+    RANGE_KINDS,
+    REPORT_KINDS,
+    SELECTIVE_KINDS,
+    STREAM_KINDS,
+    Grant,
+    GrantKind,
+    Terms,
+)
 from rokstad.protocol.ranges import add_range, find_gaps
 from rokstad.protocol.rates import (
     Coding,
@@ -38,6 +47,7 @@ from rokstad.protocol.rates import (
     unpack_rate,
 )
 from rokstad.protocol.schedule import BlockGrid
+from rokstad.protocol.streams import StreamHeader
 from tests.support.strategies import (
     codings,
     epochs,
@@ -68,6 +78,7 @@ TERMS = st.one_of(
     build_terms(GrantKind.CONTINUATION, tag_bits=tag_lengths),
     build_terms(GrantKind.MESSAGE, tag_bits=tag_lengths),
     build_terms(GrantKind.INTRODUCTION, tag_bits=tag_lengths),
+    build_terms(GrantKind.BRANCH, tag_bits=tag_lengths),
     build_terms(GrantKind.INCREMENT, profile=profiles, parameter=st.integers(1, 4)),
     build_terms(GrantKind.FRAGMENT, parameter=st.integers(0, 1)),
     *(build_terms(kind) for kind in FIXED_SIZES),
@@ -80,7 +91,7 @@ TERMS = st.one_of(
 def draw_grant(draw):
     address, terms, delay = draw(ADDRESSES), draw(TERMS), draw(st.integers(0, 15))
     size, start, end = FIXED_SIZES.get(terms.kind) or draw(sizes), 0, 0
-    if terms.kind in BLOCK_KINDS:
+    if terms.kind in RANGE_KINDS:
         end = SECOND + 16 - draw(AGES)
         if span := draw(st.integers(0, 4)):
             end = GRID.get_boundary(address, end)
@@ -90,7 +101,8 @@ def draw_grant(draw):
         start = (end or SECOND) - draw(st.integers(1, 259_000))
         bounds = draw(st.none() | st.tuples(INTEGERS, INTEGERS))
         return Grant(address, terms, size, start, end, delay=delay, bounds=bounds)
-    offset = draw(st.integers(0, 20_000)) if terms.kind == GrantKind.FRAGMENT else 0
+    has_offset = terms.kind in {GrantKind.FRAGMENT, *SELECTIVE_KINDS, *STREAM_KINDS}
+    offset = draw(st.integers(0, 20_000)) if has_offset else 0
     return Grant(address, terms, size, start, end, offset, delay)
 
 
@@ -98,8 +110,7 @@ def draw_grant(draw):
 def draw_command(draw, epoch):
     version, coding = RateVersion(epoch, draw(st.integers(0, 2**39))), draw(st.none() | codings)
     grant = draw(STANDING_GRANTS) if coding else None
-    limits, token = draw(st.none() | LIMITS), draw(st.none() | st.builds(Token, WORDS, WORDS))
-    return RateCommand(draw(ADDRESSES), version, coding, grant, limits, token)
+    return RateCommand(draw(ADDRESSES), version, coding, grant, draw(st.none() | LIMITS))
 
 
 def build_announcements(epoch):
@@ -107,9 +118,10 @@ def build_announcements(epoch):
     return st.one_of(
         draw_command(epoch),
         st.builds(Bias, st.integers(0, 3), st.integers(-999, 999).map(lambda units: 2 * units)),
-        st.builds(Acknowledgement, seconds, RANGES),
+        st.builds(Acknowledgement, st.none() | seconds, RANGES, st.none() | seconds),
         st.builds(AlertAcknowledgement, ADDRESSES, seconds),
-        st.builds(Renewal, WORDS, RANGES),
+        st.builds(Admission, ADDRESSES, st.integers(0, 2**24 - 1), st.booleans()),
+        st.builds(BranchAcknowledgement, ADDRESSES, WORDS, seconds),
     )
 
 
@@ -125,7 +137,7 @@ def decode_packet(payload, key=KEY, second=SECOND, session=SESSION):
 @seeded
 @given(epochs, st.booleans(), st.lists(draw_grant(), max_size=9), st.integers(0, 50), st.data())
 def test_beacon_round_trip(epoch, is_sync, grants, number, data):
-    session = Session(epoch, number, 300)
+    session = Session(epoch, number, 300, number % 32)
     items = tuple(data.draw(st.lists(build_announcements(epoch), max_size=9)))
     copies = number % 6 + 1, number % 6 // 2
     beacon = add_grants(Beacon(SECOND, session, is_sync, number % 3 == 1, *copies, items), grants)
@@ -173,9 +185,9 @@ def test_consecutive_calls_share_an_entry(omitted, delayed):
 
 @seeded
 @given(epochs, st.just((None, None)) | st.tuples(codings, STANDING_GRANTS), LIMITS, WORDS)
-def test_rate_round_trip(epoch, parameters, limits, admission_id):
-    version, (coding, grant) = RateVersion(epoch, admission_id**2), parameters
-    rate = Rate(version, coding, grant=grant, limits=limits, admission_id=admission_id)
+def test_rate_round_trip(epoch, parameters, limits, counter):
+    version, (coding, grant) = RateVersion(epoch, counter**2), parameters
+    rate = Rate(version, coding, grant=grant, limits=limits, is_commanded=int(epoch.number > 0))
     assert unpack_rate(pack_rate(rate)) == rate
 
 
@@ -200,7 +212,12 @@ def test_damaged_beacon_is_refused(is_sync):
 def test_beacon_is_bound_to_its_key_time_and_session():
     payload = encode_beacon(Beacon(SECOND, SESSION), KEY, GRID.rotation)
     assert decode_packet(payload) and decode_packet(payload, key=b"other") is None
-    for change in ({"epoch": Epoch(3, 5)}, {"generation": 1}, {"sensor_count": 301}):
+    for change in (
+        {"epoch": Epoch(3, 5)},
+        {"generation": 1},
+        {"sensor_count": 301},
+        {"time_error": 1},
+    ):
         assert decode_packet(payload, session=SESSION._replace(**change)) is None
     assert not any(decode_packet(payload, second=SECOND + 2**bit) for bit in range(40))
 
@@ -210,14 +227,26 @@ def test_beacon_is_bound_to_its_key_time_and_session():
 def test_report_round_trip(epoch, coding, symbol, count):
     expected = {
         GrantKind.NEWEST_REPORT: reports.Reading(SECOND - 1 - count, symbol),
-        GrantKind.SERIES_REPORT: reports.SeriesReport(7, SECOND - 2 * count, SECOND - count),
-        GrantKind.IDENTITY_REPORT: reports.SeriesReport(7, 0, SECOND, count % 2**16, True),
+        GrantKind.BOUNDS_REPORT: reports.BoundsReport(SECOND - 2 * count, SECOND - count),
+        GrantKind.STREAM_REPORT: reports.StreamReport(
+            StreamHeader(0, count % 2**24, SECOND - count, count % 32), reports.Parent.NONE
+        ),
+        GrantKind.IDENTITY_REPORT: reports.StreamReport(
+            StreamHeader(count % 2**32, 7, SECOND + 1, 0), reports.Parent(count % 3 + 1)
+        ),
         GrantKind.RATE_REPORT: reports.create_rate_report(Rate(RateVersion(epoch, count), coding)),
     }
     assert expected.keys() == REPORT_KINDS
     for kind, report in expected.items():
         payload = reports.encode_report(report, SECOND, 99, 35)
         assert reports.decode_report(payload, SECOND, Terms(kind, 35)) == (99, report)
+
+
+def test_report_of_a_ten_year_old_stream_fits_the_shortest_packet():
+    header = StreamHeader(2**32 - 1, 2**24 - 1, SECOND - 3653 * 86_400, 31)
+    report = reports.StreamReport(header, reports.Parent.UNKNOWN)
+    assert len(reports.encode_report(report, SECOND, 0, 48)) <= 20
+    assert 8 * len(reports.encode_introduction(report, SECOND)) <= reports.MAX_BODY_BITS
 
 
 @seeded
@@ -298,7 +327,6 @@ def test_block_tag_covers_every_parameter():
         "coding": list_field_changes(coding),
         "grant": list_field_changes(rate.grant),
         "limits": [(0, None), (None, 0)],
-        "admission_id": [1],
     }
     changes = {
         "identity": [uplink.Identity(*each) for each in ((KEY, 1), (b"other", 1), (KEY, 2))],

@@ -2,6 +2,7 @@
 
 import json
 import sqlite3
+import tempfile
 from contextlib import closing
 from pathlib import Path
 
@@ -102,6 +103,10 @@ def read_old_bounds(path: Path) -> list[int]:
     """Return the range of seconds in an old flash file, without the migration's code."""
     with path.open("r+b") as file:
         if not file.read(16).startswith(b"SQLite"):
-            return list(Flash(FileDevice(file)).bounds)
+            # A mount opens a stream, so it gets a copy.
+            with tempfile.TemporaryFile() as copy:
+                copy.write(path.read_bytes())
+                copy.flush()
+                return list(Flash(FileDevice(copy), 0).bounds)
     with closing(sqlite3.connect(path)) as connection:
         return json.loads(connection.execute("SELECT json FROM state").fetchone()[0])["bounds"]

@@ -98,7 +98,7 @@ def test_downtime_overwrites_nothing(flash):
 def test_unstamped_samples_survive_reboots_while_their_clock_runs(flash):
     append_seconds(flash, 100, 1)
     for local_second in (3, 5, 700):
-        flash = Flash(flash.device)
+        flash = Flash(flash.device, 0)
         flash.append_symbols(local_second, np.array([100 + local_second]), clock_id=7)
     assert flash.bounds == (100, 101)
     flash.stamp_samples(7, 720, 820)
@@ -111,7 +111,7 @@ def test_unstamped_samples_survive_reboots_while_their_clock_runs(flash):
 def test_samples_of_a_stopped_clock_make_their_possible_seconds_lost(flash, has_new_sample):
     append_seconds(flash, 100, 1)
     flash.append_symbols(0, np.array([-1, -1]), clock_id=7)
-    flash = Flash(flash.device)
+    flash = Flash(flash.device, 0)
     flash.append_symbols(0, np.array([105] * has_new_sample, np.int64), clock_id=8)
     flash.stamp_samples(8, 1, 106)
     last_symbol = 105 if has_new_sample else OVERWRITTEN
@@ -130,7 +130,7 @@ def test_settings_and_series_id_survive_a_reboot(flash):
         flash.write_settings(count.to_bytes(MAX_SETTINGS_BYTES))
     with pytest.raises(ValueError, match="at most 96 bytes, got 97"):
         flash.write_settings(bytes(97))
-    rebooted = Flash(flash.device)
+    rebooted = Flash(flash.device, 0)
     assert (rebooted.series_id, int.from_bytes(rebooted.settings)) == (flash.series_id, 499)
     assert flash.series_id != create_memory_flash(random.Random(2)).series_id
 
@@ -139,23 +139,25 @@ def test_settings_and_series_id_survive_a_reboot(flash):
 def test_power_loss_at_any_write_keeps_completed_writes_and_invents_nothing(seed):
     rng, capacity = random.Random(seed), 1200
     device = FaultyDevice(rng, capacity)
-    series_id, second, completed, possible_settings = Flash(device).series_id, 0, [], {b""}
-    for _ in range(120):
+    series_id, second, completed, possible_settings = Flash(device, 0).series_id, 0, [], {b""}
+    for nonce in range(1, 121):
         device.remaining_writes = rng.randrange(14)
         with pytest.raises(PowerLossError):
-            flash = Flash(device)
+            flash, previous_end = Flash(device, nonce), completed[-1] + 1 if completed else 0
             while True:
                 start = second + rng.choice([0] * 20 + [3, 600])
                 second = start + rng.choice([1, 1, 1, 15, 56])
                 append_seconds(flash, start, second - start)
                 completed += range(start, second)
+                stream = flash.find_stream(0)
+                assert stream.nonce == nonce and previous_end <= stream.start <= start
                 if rng.random() < 0.5:
                     possible_settings.add(settings := rng.randbytes(rng.randrange(97)))
                     flash.write_settings(settings)
                     possible_settings = {settings}
         if rng.random() < 0.5:
             continue  # The next power loss may interrupt the recovery.
-        flash = Flash(device)
+        flash = Flash(device, 0)
         assert flash.series_id == series_id and flash.settings in possible_settings
         if completed:
             seconds, symbols = np.arange(*flash.bounds), flash.read_block(*flash.bounds)
@@ -168,7 +170,7 @@ def test_power_loss_at_any_write_keeps_completed_writes_and_invents_nothing(seed
 def test_a_flipped_bit_anywhere_loses_at_most_one_group():
     rng = random.Random(1)
     device = FaultyDevice(rng, 1000)
-    flash = Flash(device)
+    flash = Flash(device, 0)
     append_seconds(flash, 0, 40)
     append_seconds(flash, 600, 30)
     flash.write_settings(b"settings")
@@ -179,7 +181,7 @@ def test_a_flipped_bit_anywhere_loses_at_most_one_group():
     for index in {*programmed, *(programmed + 150)}:
         device.content[:] = image
         device.content[index] ^= 1 << rng.randrange(8)
-        damaged = Flash(device)
+        damaged = Flash(device, 0)
         append_seconds(damaged, 630, 40)
         assert (damaged.series_id, damaged.settings) == (flash.series_id, b"settings")
         symbols = damaged.read_block(*damaged.bounds)
@@ -191,19 +193,44 @@ def test_a_flipped_bit_anywhere_loses_at_most_one_group():
 @pytest.mark.parametrize("fill", [b"\xff", b"\0"])
 def test_an_erased_or_zeroed_sector_of_cells_holds_no_value(fill):
     device = FaultyDevice(random.Random(1), 1000)
-    append_seconds(Flash(device), 0, 2200)
-    device.content[-SECTOR_BYTES:] = fill * SECTOR_BYTES
+    append_seconds(Flash(device, 0), 0, 2200)
+    device.content[-33 * SECTOR_BYTES : -32 * SECTOR_BYTES] = fill * SECTOR_BYTES
     expected = [*range(1200, 1488), *[OVERWRITTEN] * 496, *range(1984, 2200)]
-    assert Flash(device).read_block(1200, 2200).tolist() == expected
+    assert Flash(device, 0).read_block(1200, 2200).tolist() == expected
 
 
 def test_no_sector_reaches_100_000_erases_in_ten_years():
     device, second_count = FaultyDevice(random.Random(1), DEFAULT_CAPACITY), 40_000
-    flash = Flash(device)
+    flash = Flash(device, 0)
     for second in range(second_count):
         append_seconds(flash, second, 1)
         if second % 30 == 0:
             flash.write_settings(second.to_bytes(MAX_SETTINGS_BYTES))
     assert max(device.erase_counts.values()) * 3653 * DAY / second_count < 100_000
-    assert Flash(device).read_block(0, second_count).tolist() == list(range(second_count))
+    assert Flash(device, 0).read_block(0, second_count).tolist() == list(range(second_count))
     assert len(device.content) <= 4 << 20
+
+
+def test_streams_form_a_chain_of_the_boots_and_time_errors_that_stamped_a_second():
+    flash = create_memory_flash(random.Random(1))
+    assert (flash.stream_id, flash.find_stream(0)) == (0, None)
+    flash.append_symbols(10, np.arange(5))
+    flash.append_symbols(15, np.arange(5), time_error=2)
+    for nonce in range(100):
+        flash = Flash(flash.device, nonce)
+        flash.append_symbols(nonce, np.arange(1), clock_id=9)
+    flash.stamp_samples_before(50, 1000, time_error=31)
+    flash.stamp_samples(9, 100, 1100)
+    flash.append_symbols(1100, np.arange(5))
+    streams = [flash.find_stream(depth) for depth in range(4)]
+    expected = [(1050, 0), (20, 31), (15, 2), (10, 0)]
+    assert [(each.start, each.time_error) for each in streams] == expected
+    assert [each.parent_id for each in streams] == [*(each.stream_id for each in streams[1:]), 0]
+    assert flash.find_stream(4) is None and flash.stream_id == streams[0].stream_id
+
+
+def test_journal_keeps_the_newest_2511_streams():
+    flash = create_memory_flash(random.Random(1))
+    for second in range(2593):
+        flash.append_symbols(second, np.arange(1), time_error=second % 2)
+    assert flash.find_stream(2511).start == 2592 - 2511 and flash.find_stream(2512) is None

@@ -9,13 +9,12 @@ from msgspec.structs import replace
 from rokstad.codec.tags import compute_tag
 from rokstad.protocol.beacon import (
     Acknowledgement,
+    Admission,
     AlertAcknowledgement,
     Beacon,
     Bias,
+    BranchAcknowledgement,
     RateCommand,
-    Renewal,
-    Token,
-    compute_admission_id,
     encode_beacon,
     pack_context,
 )
@@ -33,21 +32,27 @@ from rokstad.protocol.rates import (
     Session,
     StandingGrant,
 )
-from rokstad.protocol.reports import Reading, compute_token, decode_alert
+from rokstad.protocol.reports import Reading, decode_alert, decode_restart
 from rokstad.protocol.schedule import Airtime, Rotation, get_block_length
-from rokstad.protocol.uplink import Identity, decode_message
+from rokstad.protocol.uplink import decode_message
+from rokstad.sensor.admission import State
 from rokstad.sensor.device import Sensor
 from rokstad.sensor.flash import DEFAULT_CAPACITY, Flash, create_memory_flash
 from rokstad.sensor.provisioning import Provisioning
-from rokstad.sensor.settings import Admission, Settings
+from rokstad.sensor.settings import Settings
 from tests.sensor.test_flash import DAY, FaultyDevice
 
 KEY, EPOCH, ROTATION, AIRTIME = bytes(32), Epoch(7, 100), Rotation(10, 3, 3), Airtime(RadioBudget())
 PROVISIONING = Provisioning(3, ROTATION, 0.05, 1, RadioBudget(), b"sensor", KEY)
 SESSION, OWN_ACKNOWLEDGEMENT = Session(EPOCH, 0, 9), Acknowledgement(50, ((3, 4),))
-NEXT_SESSION, ADMISSION_ID = Session(Epoch(8, 0), 0, 9), compute_admission_id(EPOCH, 0)
+NEXT_SESSION = Session(Epoch(8, 0), 0, 9)
 CODING, GRANT = Coding(Mode.SYNDROME, 0, 40, 0, 1, 12), StandingGrant(300, 30)
 ALL_ADDRESSES = ((0, 9),)
+SETTINGS_3 = (
+    "03000000070000006400000000000000000009010000000000000032000000000000003c00000007000000640000"
+    "00000000000501000000002800010000000c012c0000001e008000000000000000000000000000000900003039"
+)
+RENEWAL = Acknowledgement(None, ALL_ADDRESSES)
 
 
 def deliver_payload(sensor, second, payload, delay_seconds=0, airtime=AIRTIME):
@@ -65,12 +70,11 @@ def deliver_beacon(
 def deliver_command(sensor, second, counter, session=SESSION, coding=CODING, **fields):
     command = RateCommand(3, RateVersion(session.epoch, counter), coding, GRANT, **fields)
     deliver_beacon(sensor, second, command, session=session, is_sync=True, renews_lease=True)
-    return Rate(command.version, coding, grant=GRANT, admission_id=ADMISSION_ID)
+    return Rate(command.version, coding, grant=GRANT, is_commanded=1)
 
 
-def create_token(series_id, session=SESSION):
-    admission_id = compute_admission_id(session.epoch, session.generation)
-    return Token(session.generation, compute_token(Identity(b"sensor", series_id), admission_id))
+def create_admission(stream_id, *, is_provisional=False):
+    return Admission(3, stream_id % 2**24, is_provisional)
 
 
 def boot_sensor(flash, second=98, airtime=AIRTIME):
@@ -103,9 +107,9 @@ def flash():
 
 @pytest.fixture
 def sensor(flash):
-    sensor, token = boot_sensor(flash), create_token(flash.series_id)
-    deliver_beacon(sensor, 100, RateCommand(3, RateVersion(EPOCH, 0), None, None, None, token))
+    sensor = boot_sensor(flash)
     sensor.record_samples(0, np.zeros(400))
+    deliver_beacon(sensor, 100, create_admission(flash.stream_id))
     return sensor
 
 
@@ -115,47 +119,75 @@ def test_acknowledgement_denotes_an_absolute_range_of_listed_addresses(sensor):
     assert deliver_beacon(sensor, 106, OWN_ACKNOWLEDGEMENT).acknowledged is None
 
 
-def test_acknowledgement_needs_an_admission_in_the_same_session(sensor):
-    reception = deliver_beacon(sensor, 102, OWN_ACKNOWLEDGEMENT, session=NEXT_SESSION, is_sync=True)
-    assert reception.acknowledged is None
+@pytest.mark.parametrize(("since", "is_taken"), [(None, True), (100, True), (101, False)])
+def test_acknowledgement_needs_a_confirmation_from_its_since_on(sensor, since, is_taken):
+    item = replace(OWN_ACKNOWLEDGEMENT, since=since)
+    reception = deliver_beacon(sensor, 102, item, session=NEXT_SESSION, is_sync=True)
+    assert bool(reception.acknowledged) == is_taken
+    assert sensor.admission.state is (State.ADMITTED if is_taken else State.UNREPORTED)
 
 
-def test_token_of_another_device_ends_acknowledgements_and_the_standing_grant(sensor, flash):
+@pytest.mark.parametrize(("ranges", "is_taken"), [(ALL_ADDRESSES, True), (((4, 9),), False)])
+def test_renewal_confirms_the_listed_devices(sensor, ranges, is_taken):
+    deliver_beacon(sensor, 110, Acknowledgement(None, ranges, 100))
+    reception = deliver_beacon(sensor, 120, replace(OWN_ACKNOWLEDGEMENT, since=110))
+    assert bool(reception.acknowledged) == is_taken
+
+
+def test_clock_that_went_back_ends_the_confirmation(sensor):
+    for second in (50, 52):
+        deliver_beacon(sensor, second, session=NEXT_SESSION, is_sync=True)
+    assert not deliver_beacon(sensor, 54, OWN_ACKNOWLEDGEMENT, session=NEXT_SESSION).acknowledged
+
+
+@pytest.mark.parametrize("cause", ["reboot", "time_error"])
+def test_new_stream_takes_no_acknowledgement_and_reports_in_its_cell(sensor, flash, cause):
+    deliver_command(sensor, 398, 1)
+    if cause == "reboot":
+        sensor = boot_sensor(flash := Flash(flash.device, 5), 402)
+    sensor.record_samples(400, np.zeros(10), time_error=3 * (cause == "time_error"))
+    assert not deliver_beacon(sensor, 404, OWN_ACKNOWLEDGEMENT, renews_lease=True).acknowledged
+    _, header = decode_restart(sensor.get_slot_packet(409).payload, 409)
+    assert header[1:] == flash.find_stream(0)[1:] and header.start == 400
+    assert deliver_beacon(
+        sensor, 410, create_admission(flash.stream_id), OWN_ACKNOWLEDGEMENT
+    ).acknowledged
+
+
+def test_provisional_admission_gives_a_lease_but_no_acknowledgement(sensor, flash):
     deliver_command(sensor, 102, 1)
+    sensor = boot_sensor(flash, 110)
+    deliver_beacon(
+        sensor, 112, create_admission(flash.stream_id, is_provisional=True), renews_lease=True
+    )
+    assert sensor.admission.state is State.ADMITTED and sensor.get_slot_packet(119)
+    assert not deliver_beacon(sensor, 120, OWN_ACKNOWLEDGEMENT).acknowledged
+
+
+def test_admission_of_another_device_ends_acknowledgements_and_the_standing_grant(sensor, flash):
+    rate = deliver_command(sensor, 102, 1)
     assert sensor.get_slot_packet(109)
-    deliver_command(sensor, 110, 2, token=create_token(flash.series_id ^ 1))
+    deliver_beacon(sensor, 110, create_admission(flash.stream_id ^ 1))
     assert deliver_beacon(sensor, 112, OWN_ACKNOWLEDGEMENT).acknowledged is None
     deliver_command(sensor, 114, 3)
-    assert sensor.get_slot_packet(119) is None
+    assert sensor.get_slot_packet(119) is None and sensor.settings.rate == rate
+    for second, stream_id, expected in (
+        (120, flash.stream_id ^ 1, None),
+        (122, flash.stream_id, (0, 50)),
+    ):
+        item = BranchAcknowledgement(3, stream_id, 50)
+        assert deliver_beacon(sensor, second, item).acknowledged == expected
 
 
-def test_device_without_an_admission_takes_no_command(flash):
+def test_unreported_device_takes_no_command_and_is_not_displaced(flash):
     sensor = boot_sensor(flash)
+    sensor.record_samples(0, np.zeros(1))
     deliver_command(sensor, 100, 1, limits=(0, 9))
-    assert sensor.settings.rate == INITIAL_RATE
-    rate = deliver_command(sensor, 102, 1, token=create_token(flash.series_id))
-    assert sensor.settings.rate == rate
+    deliver_beacon(sensor, 102, create_admission(flash.stream_id ^ 1))
+    assert sensor.settings.rate == INITIAL_RATE and sensor.admission.state is State.UNREPORTED
 
 
-@pytest.mark.parametrize(
-    ("renewal", "expected"),
-    [
-        (Renewal(ADMISSION_ID, ALL_ADDRESSES), Admission.ADMITTED),
-        (Renewal(ADMISSION_ID ^ 2, ALL_ADDRESSES), Admission.DISPLACED),
-        (Renewal(ADMISSION_ID, ((4, 9),)), Admission.UNKNOWN),
-        (Renewal(ADMISSION_ID ^ 2, ((0, 3),)), Admission.UNKNOWN),
-    ],
-)
-def test_renewal_admits_or_displaces_the_listed_devices(sensor, flash, renewal, expected):
-    rate, items = deliver_command(sensor, 102, 1), (OWN_ACKNOWLEDGEMENT, renewal)
-    reception = deliver_beacon(sensor, 104, *items, session=NEXT_SESSION, is_sync=True)
-    assert bool(reception.acknowledged) == (expected == Admission.ADMITTED)
-    settings = Sensor(PROVISIONING, flash).settings
-    assert settings.admission == expected
-    assert settings.rate == (INITIAL_RATE if expected == Admission.DISPLACED else rate)
-
-
-def test_only_a_displaced_device_claims_and_it_sends_no_block(sensor):
+def test_a_displaced_device_claims_and_sends_no_block(sensor, flash):
     def collect_payloads(start):
         payloads = []
         for second in range(start, start + 200, 2):
@@ -166,7 +198,7 @@ def test_only_a_displaced_device_claims_and_it_sends_no_block(sensor):
     grants = Grant(3, Terms(GrantKind.MESSAGE, 32), 20, 0, 10), Grant(0, Terms(GrantKind.CLAIM), 2)
     payloads = collect_payloads(102)
     assert len(payloads) == 100 and b"\0\3" not in payloads
-    deliver_beacon(sensor, 302, Renewal(1, ALL_ADDRESSES))
+    deliver_beacon(sensor, 302, create_admission(flash.stream_id ^ 1))
     payloads = collect_payloads(304)
     assert 30 < len(payloads) < 70 and set(payloads) == {b"\0\3"}
 
@@ -221,7 +253,7 @@ def test_standing_grant_needs_a_lease_which_only_a_renewing_beacon_extends(senso
 
 def test_lease_of_a_large_link_is_short_and_outlasts_a_failover(sensor):
     session = Session(EPOCH, 0, 300)
-    deliver_beacon(sensor, 102, Renewal(ADMISSION_ID, ALL_ADDRESSES), session=session, is_sync=True)
+    deliver_beacon(sensor, 102, RENEWAL, session=session, is_sync=True)
     deliver_command(sensor, 104, 1, session)
     deliver_beacon(sensor, 106, session=Session(NEXT_SESSION.epoch, 0, 300), is_sync=True)
     assert list_standing_seconds(sensor, 106, 400) == [109, 119]
@@ -231,8 +263,7 @@ def test_session_that_has_not_admitted_a_sensor_gives_it_no_lease(sensor):
     deliver_command(sensor, 102, 1)
     deliver_beacon(sensor, 200, session=NEXT_SESSION, is_sync=True, renews_lease=True)
     assert list_standing_seconds(sensor, 200, 220) == []
-    renewal = Renewal(ADMISSION_ID, ALL_ADDRESSES)
-    deliver_beacon(sensor, 220, renewal, session=NEXT_SESSION, renews_lease=True)
+    deliver_beacon(sensor, 220, RENEWAL, session=NEXT_SESSION, renews_lease=True)
     assert list_standing_seconds(sensor, 220, 240) == [229, 239]
 
 
@@ -292,12 +323,13 @@ def test_duty_cycle_holds_in_any_hour_also_across_reboots(flash, reboot_period):
     sensor = boot_sensor(flash, 98, airtime)
     sensor.record_samples(0, np.zeros(10))
     terms = Terms(GrantKind.INCREMENT, parameter=1)
-    grants = tuple(Grant(3, terms, 180, 0, 10, delay=delay) for delay in (0, 1))
+    grants = tuple(Grant(3, terms, 175, 0, 10, delay=delay) for delay in (0, 1))
     # The sensor is idle until its credit is full.
     for second in range(1000, len(durations), 2):
         if second % reboot_period == 2:
             sensor = Sensor(replace(PROVISIONING, budget=airtime.budget), flash)
-        deliver_beacon(sensor, second, airtime=airtime, is_sync=True, grants=grants)
+        admission = create_admission(flash.stream_id)
+        deliver_beacon(sensor, second, admission, airtime=airtime, is_sync=True, grants=grants)
         for each in (second, second + 1):
             for packet in sensor.get_granted_packets(each):
                 durations[each] += airtime.get_duration(len(packet.payload)) / MICROSECONDS
@@ -311,9 +343,16 @@ def test_settings_of_radio_format_2_keep_their_acknowledged_time(flash):
     sensor = boot_sensor(flash)
     assert sensor.settings == Settings(session=SESSION, acknowledged_until=50, beacon_second=60)
     sensor.record_samples(0, np.zeros(100))
-    deliver_command(sensor, 100, 1, token=create_token(flash.series_id))
+    deliver_beacon(sensor, 100, create_admission(flash.stream_id))
     assert Sensor(PROVISIONING, flash).settings.acknowledged_until == 50
     assert deliver_beacon(sensor, 102, Acknowledgement(70, ALL_ADDRESSES)).acknowledged == (50, 70)
+
+
+def test_settings_of_version_3_keep_their_rate(flash):
+    # Written by 5d861fb: an admitted sensor.
+    flash.write_settings(bytes.fromhex(SETTINGS_3))
+    rate = Rate(RateVersion(EPOCH, 5), CODING, grant=GRANT, limits=(None, 9), is_commanded=1)
+    assert Sensor(PROVISIONING, flash).settings == Settings(rate, SESSION, 50, 60)
 
 
 def test_acknowledgement_of_every_sample_is_stored_at_once(sensor, flash):
@@ -324,9 +363,10 @@ def test_acknowledgement_of_every_sample_is_stored_at_once(sensor, flash):
 
 def test_flash_lasts_ten_years_at_a_max_age_of_10():
     device, second_count = FaultyDevice(random.Random(1), DEFAULT_CAPACITY), 20_000
-    flash = Flash(device)
+    flash = Flash(device, 0)
     sensor = boot_sensor(flash, -4)
-    deliver_command(sensor, -2, 0, token=create_token(flash.series_id))
+    sensor.record_samples(-3, np.zeros(3))
+    deliver_beacon(sensor, -2, create_admission(flash.stream_id))
     for second in range(second_count):
         sensor.record_samples(second, np.zeros(1))
         if second % get_block_length(10) == 4:
@@ -348,16 +388,15 @@ def test_grant_of_an_impossible_size_is_refused(sensor):
 def test_largest_settings_fit_the_flash(flash):
     sensor, epoch, second = Sensor(PROVISIONING, flash), Epoch(2**32 - 1, 2**32 - 1), 2**34
     sensor.record_samples(second - 9, np.zeros(9))
-    session, limits = Session(epoch, 2**39, 4096), (1 - 2**63, 2**63 - 1)
+    session, limits = Session(epoch, 2**39, 4096, 31), (1 - 2**63, 2**63 - 1)
     coding, grant = Coding(Mode.SYNDROME, 0, 62, 31, 7, -100_000), StandingGrant(999, 100_000, 3)
     fields = RateVersion(epoch, 2**39), coding, grant, limits
-    command = RateCommand(3, *fields, create_token(flash.series_id, session))
+    command = RateCommand(3, *fields)
     for each in (second, second + 2):
-        items = command, Acknowledgement(second, ((3, 4),))
+        items = create_admission(flash.stream_id), command, Acknowledgement(second, ((3, 4),))
         deliver_beacon(sensor, each, *items, session=session, is_sync=True)
-    admission_id = compute_admission_id(epoch, 2**39)
-    rate = Rate(command.version, coding, grant=grant, limits=limits, admission_id=admission_id)
-    expected = Settings(rate, session, Admission.ADMITTED, second, second + 2)
+    rate = Rate(command.version, coding, grant=grant, limits=limits, is_commanded=1)
+    expected = Settings(rate, session, second, second + 2)
     assert Sensor(PROVISIONING, flash).settings == expected
 
 
@@ -365,9 +404,10 @@ def test_authentic_random_beacons_raise_no_exception(sensor, flash):
     rng, answer_count, standing_count = random.Random(1), 0, 0
     for second in range(110, 200_000, 10):
         sensor.record_samples(second, np.zeros(10))
-        if sensor.settings.admission != Admission.ADMITTED or not sensor.settings.rate.grant:
+        if sensor.admission.state is not State.ADMITTED or not sensor.settings.rate.grant:
             counter = sensor.settings.rate.version.counter + 1
-            deliver_command(sensor, second - 2, counter, token=create_token(flash.series_id))
+            deliver_beacon(sensor, second - 4, create_admission(flash.stream_id))
+            deliver_command(sensor, second - 2, counter)
         # The prefixes start a grant or a command for the sensor's address.
         prefix = rng.choice(
             [

@@ -16,10 +16,10 @@ CLOCK_ID, SHIFT_SECONDS = 7, -500
 
 def create_flash(starts):
     """Return a backlog of 900 s and three unstamped samples per start. Symbols are link times."""
-    flash = Flash(FaultyDevice(random.Random(1), 1000))
+    flash = Flash(FaultyDevice(random.Random(1), 1000), 0)
     append_seconds(flash, 0, 900)
     for start in starts:
-        flash = Flash(flash.device)
+        flash = Flash(flash.device, 0)
         flash.append_symbols(start - SHIFT_SECONDS, np.arange(start, start + 3), CLOCK_ID)
     return flash
 
@@ -45,24 +45,15 @@ def test_power_loss_while_runs_are_stamped_loses_no_sample():
         with suppress(PowerLossError):
             flash.stamp_samples(CLOCK_ID, 0, SHIFT_SECONDS)
             break
-        flash = Flash(flash.device)
+        flash = Flash(flash.device, 0)
         flash.stamp_samples(CLOCK_ID, 0, SHIFT_SECONDS)
         assert_samples(flash, starts)
     assert write_count >= 5
 
 
-def test_downtime_of_a_restored_copy_is_lost_and_overwrites_nothing():
-    flash = create_flash([1000])
-    flash.record_rollback(CLOCK_ID, 1900 - SHIFT_SECONDS)
-    flash.append_symbols(1900 - SHIFT_SECONDS, np.array([1900]), CLOCK_ID)
-    flash.stamp_samples(CLOCK_ID, 0, SHIFT_SECONDS)
-    expected = [*range(900), *[MISSING] * 100, 1000, 1001, 1002, *[OVERWRITTEN] * 897, 1900]
-    assert flash.read_block(*flash.bounds).tolist() == expected
-
-
 def test_runs_of_an_erased_journal_sector_are_lost_and_not_missing():
     flash = create_flash([1000, 2000])
     flash.device.erase_sector(9)
-    flash = Flash(flash.device)
+    flash = Flash(flash.device, 0)
     flash.stamp_samples(CLOCK_ID, 0, SHIFT_SECONDS)
     assert flash.read_block(1000, 2001).tolist() == [*[OVERWRITTEN] * 1000, 2000]

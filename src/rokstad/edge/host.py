@@ -24,7 +24,7 @@ from rokstad.ownership.edge_intake import compute_key_id
 from rokstad.ownership.gateway_selection import GatewaySelector
 from rokstad.ownership.side_information import remove_editable_fields
 from rokstad.prediction.neighbourhood import Neighbourhood, plan_neighbourhoods
-from rokstad.protocol.records import Block, RateRecord, Record
+from rokstad.protocol.records import Block, Record
 from rokstad.replication.messages import TickBatch, TickReply
 from rokstad.replication.timers import Clock, RetryTimer
 
@@ -315,11 +315,7 @@ class EdgeHost:
                 for each in self.links.values():
                     each.end_collection()
             state.apply_snapshot(snapshot)
-        rates = state.saved.summary.rates
-        if snapshot or any(
-            type(each) is RateRecord and each.series_id != rates.get(each.address, each).series_id
-            for each in update.records
-        ):
+        if snapshot:
             self._uploader.offer_unplaced_chunks(link)
         state.add_committed_records(update.records)
         edge_link.readings.update_latest(update.records, is_saved=True)

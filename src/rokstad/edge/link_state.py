@@ -10,7 +10,6 @@ import msgspec
 from rokstad.collector import risk
 from rokstad.edge.spool import Priority, Spool
 from rokstad.ownership.edge_messages import Snapshot
-from rokstad.ownership.edge_uploads import create_binding
 from rokstad.ownership.spool_chunks import (
     Chunk,
     DeviceRecords,
@@ -138,11 +137,7 @@ class LinkState:
         """
         summary = self.saved.summary
         for record in records:
-            if type(record) is RateRecord:
-                if record.series_id and record.address not in summary.rates:
-                    summary.rates[record.address] = create_binding(record.address, record.series_id)
-                    self._is_save_due = True
-            elif type(record) is StateRecord and record.key == risk.STATE_KEY:
+            if type(record) is StateRecord and record.key == risk.STATE_KEY:
                 summary.states[record.key], self._is_save_due = record, True
                 self._risk_balance = risk.decode_balance(record.value)
             elif type(record) is Branch:
@@ -187,11 +182,8 @@ class LinkState:
         records: list[SpooledRecord],
         streams: tuple[Stream, ...],
     ) -> None:
-        rate = self.saved.summary.rates.get(address)
-        series_id = rate.series_id if rate and not streams else 0
-        # A device that is not bound yet has only reported its start, which it will repeat.
-        if streams or series_id:
-            device = DeviceRecords(address, self._identities[address], series_id, records, streams)
+        if streams:
+            device = DeviceRecords(address, self._identities[address], records, streams)
             self._unspooled.setdefault(priority, []).append(device)
 
     def _merge_records(self, records: Sequence[Record]) -> None:

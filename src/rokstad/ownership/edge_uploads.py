@@ -19,14 +19,13 @@ from rokstad.ownership.spool_chunks import Chunk, DeviceRecords, SpooledRecord, 
 from rokstad.protocol.envelopes import get_sort_key
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, find_gaps
-from rokstad.protocol.rates import INITIAL_RATE, Epoch
+from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import (
     Block,
     Branch,
     Envelope,
     LinkSummary,
     NewestReading,
-    RateRecord,
     Record,
     SeriesStart,
     StateRecord,
@@ -38,9 +37,6 @@ from rokstad.series.view import SeriesView, slice_block
 from rokstad.storage.batches import pack_records
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, SensorRange, clip_ranges
 from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon
-
-# The revision of a device that an edge has bound. Any record of an owner replaces it.
-_BINDING_REVISION = (0, 1)
 
 
 class UploadPlan(NamedTuple):
@@ -55,16 +51,11 @@ class UploadPlan(NamedTuple):
     ranges: list[SensorRange]
 
 
-def create_binding(address: int, series_id: int) -> RateRecord:
-    """Return the record of the first device at `address`, which only an edge has heard."""
-    return RateRecord(address, _BINDING_REVISION, INITIAL_RATE, None, series_id)
-
-
 def validate_chunk(chunk: Chunk) -> None:
     """Raise `ValueError` unless a collector can have produced `chunk`."""
     for device in chunk.devices:
-        if device.address < 0 or not (device.streams or 0 < device.series_id < 1 << 32):
-            raise ValueError(f"device is out of range: {device.address=}, {device.series_id=}")
+        if device.address < 0 or not device.streams:
+            raise ValueError(f"device is out of range: {device.address=}, {device.streams=}")
         _validate_streams(device)
         for record in device.records:
             if (
@@ -89,33 +80,23 @@ def plan_upload(
     """Return what a valid `chunk` adds to `view.stored`, in which it replaces nothing."""
     summary, located = view.stored, _locate_devices(chunk, sensors)
     plan = UploadPlan([], [], sorted(set(range(len(chunk.devices))) - located.keys()), [])
-    indices = [index for index, device in located.items() if device.streams]
-    placed = recorder.place_devices([(located[i].streams, _find_end(located[i])) for i in indices])
+    placed = recorder.place_devices([(each.streams, _find_end(each)) for each in located.values()])
     plan.branches.extend(each for each in placed if summary.branches.get(each.stream_id) != each)
     if plan.branches:
         return plan
-    branches, records = dict(zip(indices, placed, strict=True)), plan.records
-    horizon = get_horizon(summary)
-    for index, device in located.items():
-        address, rate = device.address, summary.rates.get(device.address)
-        is_bound = device.streams or rate is None or rate.series_id in (0, device.series_id)
-        if not is_bound:
-            plan.unplaced_indices.append(index)
-            continue
-        sensor, end = sensors[address], MAX_SECOND
+    records, horizon = plan.records, get_horizon(summary)
+    for (index, device), branch in zip(located.items(), placed, strict=True):
+        sensor, key, end = sensors[device.address], branch.stream_id, MAX_SECOND
         # After a sealed end, a reading is stored but excluded. Before, it would move the end.
         if sensor.is_end_unsealed and sensor.valid_until is not None:
             end = min(end, sensor.valid_until)
             if _find_end(device) > sensor.valid_until:
                 plan.unplaced_indices.append(index)
-        if rate is None and not device.streams:
-            records.append(create_binding(address, device.series_id))
-        key = branches[index].stream_id if device.streams else address
         keyed = [replace(each, stream_id=key) for each in device.records]
         plan.ranges.extend((key, each.start, each.end) for each in keyed if type(each) is Block)
         start = max(summary.series_starts.get(key, MIN_SECOND), horizon)
         added = list(_clip_records(keyed, sensor, summary, (start, end)))
-        if device.streams and (errors := list_time_errors(Branch(key, (0, 0), device.streams))):
+        if errors := list_time_errors(Branch(key, (0, 0), device.streams)):
             records += find_time_errors(added, {key: errors})
         records += added
     if LATE_UPLOAD_KEY not in summary.states and any(

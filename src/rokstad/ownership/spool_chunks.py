@@ -21,9 +21,8 @@ class DeviceRecords(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     address: int
     identity: int
-    series_id: int
     records: list[SpooledRecord]
-    streams: tuple[Stream, ...] = ()
+    streams: tuple[Stream, ...]
 
 
 class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -44,16 +43,16 @@ def compute_identity(sensor: SensorInfo) -> int:
 
 def merge_chunks(chunks: Iterable[Chunk]) -> Chunk:
     """Return one chunk for `chunks`, oldest first, with each run of a device as one block."""
-    records: dict[tuple[int, int, int, tuple[Stream, ...]], list[SpooledRecord]] = {}
+    records: dict[tuple[int, int, tuple[Stream, ...]], list[SpooledRecord]] = {}
     risk_balance = None
     for chunk in chunks:
         risk_balance = risk_balance if chunk.risk_balance is None else chunk.risk_balance
         for device in chunk.devices:
-            key = device.address, device.identity, device.series_id, device.streams
+            key = device.address, device.identity, device.streams
             records.setdefault(key, []).extend(device.records)
     devices = [
-        DeviceRecords(*key[:3], _merge_records(records[key]), key[3])
-        for key in sorted(records, key=lambda each: each[:3])
+        DeviceRecords(*key[:2], _merge_records(records[key]), key[2])
+        for key in sorted(records, key=lambda each: each[:2])
     ]
     return Chunk(devices, risk_balance)
 
