@@ -1,6 +1,5 @@
 """An acknowledgement covers only stored samples, and every collected device gets one."""
 
-
 import pytest
 from msgspec.structs import replace
 

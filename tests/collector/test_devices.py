@@ -173,7 +173,7 @@ def test_restart_costs_the_other_sensors_no_packet():
 
 
 @pytest.mark.parametrize("loss", [0.0, 0.3])
-def test_restarts_that_no_collector_heard_are_one_branch_with_their_time_errors(loss):
+def test_restarts_that_no_collector_heard_are_one_branch(loss):
     run = LinkRun(create_values(3, 600), max_age=20, radio=RadioSettings(loss=loss)).run_until(100)
     device = run.field.devices[0]
     for second in range(100, 200, 5):

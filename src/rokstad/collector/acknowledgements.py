@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 
 from rokstad.collector.frames import FrameBuilder
 from rokstad.collector.sensor_table import SensorRow
-from rokstad.protocol.beacon import Acknowledgement, Admission
+from rokstad.protocol.beacon import Acknowledgement, Admission, BranchAcknowledgement
 from rokstad.protocol.grants import CLAIM_BYTES, Grant, GrantKind, Terms
 from rokstad.protocol.ranges import Range, add_range
 
@@ -97,6 +97,7 @@ class Acknowledger:
         if self._renewal_count:
             self._add_renewal(builder, max_ranges)
         if is_due:
+            self._acknowledge_unsettled(builder)
             item = self._create_acknowledgement(second - 1, max_ranges)
             if item is None or self.is_provisional or builder.add_announcement(item):
                 # A sensor that has stopped sampling may be waiting for it.
@@ -104,6 +105,17 @@ class Acknowledger:
                 self._due_second = second + self._period // (1 + 3 * has_stopped)
         if self.is_claim_due and self._settled and not self._renewal_count:
             self.is_claim_due = not builder.add_grant(_CLAIM)
+
+    def _acknowledge_unsettled(self, builder: FrameBuilder) -> None:
+        """Name the stream that has waited longest, since it may restart before `_since` rises."""
+        address = min(self._unsettled, key=self._served_rounds.__getitem__, default=None)
+        if address is None or self._round - self._served_rounds[address] < _RENEWAL_COUNT:
+            return
+        row, second = self._rows[address], builder.beacon.second
+        if (end := row.series.get_durable_end()) is None or builder.add_announcement(
+            BranchAcknowledgement(address, row.rate.stream_id, min(end, second - 1))
+        ):
+            self._served_rounds[address] = self._round
 
     def _raise_since(self) -> None:
         """Complete the last rise of `_since`, and begin the next one."""

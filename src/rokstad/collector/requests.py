@@ -121,7 +121,8 @@ class RequestFinder:
             yield self._create_admission(row)
         if kind := self._choose_report(row):
             yield self._create_request(Need.REPORT, row, kind)
-        if row.presence is Presence.ABSENT or row.sampled_until is not None:
+        # A device that sends no blocks shows by a call that it needs an admission.
+        if row.presence is Presence.ABSENT or self._has_ended(row):
             yield self._create_call(row)
         # A restarted device would answer with its report again.
         is_restarting = row.is_restarting and not row.rate.durable_stream_id
@@ -301,7 +302,7 @@ class RequestFinder:
             return None
         lacks_start = series.start is None and (has_stopped or self._estimate_start(row) is None)
         # Without further blocks, nothing else shows whether it took an earlier owner's command.
-        has_ended = has_stopped or series.valid_until <= self.second
+        has_ended = self._has_ended(row)
         needs_rate = row.rate.is_doubted or (has_ended and row.rate.state is RateState.INHERITED)
         if not row.rate.stream_id:
             # It is not asked for a block that could introduce it.
@@ -311,11 +312,13 @@ class RequestFinder:
             return GrantKind.BOUNDS_REPORT
         return GrantKind.RATE_REPORT if needs_rate else None
 
+    def _has_ended(self, row: SensorRow) -> bool:
+        return row.sampled_until is not None or row.series.valid_until <= self.second
+
     def _create_admission(self, row: SensorRow) -> Request:
         """A device that has reported needs it only for acknowledgements, so its blocks go first."""
         rate, need, ready_second = row.rate, Need.REPORT, 0
-        has_ended = row.sampled_until is not None or row.series.valid_until <= self.second
-        is_awaited = has_ended or row.is_restarting or row.has_second_device
+        is_awaited = self._has_ended(row) or row.is_restarting or row.has_second_device
         if row.reported_second is not None and not is_awaited:
             need, ready_second = Need.ADMISSION, row.reported_second + self.grid.block_length
         request = self._create_request(need, row, None, ready_second)

@@ -53,6 +53,8 @@ class _Device:
     stream_id: int
     heard_second: int
     ready_second: int
+    # When its next acknowledgement is due.
+    acknowledgement_second: int
     needs_bounds: bool = True
     miss_count: int = 0
     # The last body's bytes per symbol.
@@ -90,25 +92,29 @@ class SecondDevices:
         if device := self._devices.get(key):
             device.stream_id = stream_id
         elif is_heard:
-            self._devices[key] = _Device(key, stream_id, second, second)
+            self._devices[key] = _Device(key, stream_id, second, second, second)
 
     def list_requests(self, second: int, tag_bits: int) -> Iterator[Request]:
-        """Yield the next grant of each device, with its acknowledgement."""
+        """Yield the grants and the acknowledgements that are due."""
         for key, device in list(self._devices.items()):
             if second - device.heard_second > _TIMEOUT_BLOCKS * self._block_length:
                 del self._devices[key]
-            elif device.ready_second <= second:
-                address, ready = get_address(key), device.ready_second
-                end = self.series[key].get_durable_end()
-                yield Request(
-                    Need.SECOND_DEVICE, ready, second, address, ready,
-                    announcement=None if end is None else
-                    BranchAcknowledgement(address, device.stream_id, min(end, second)),
-                    grant=self._create_grant(device, second, tag_bits),
-                )  # fmt: skip
+                continue
+            request = Request(Need.SECOND_DEVICE, device.ready_second, second, get_address(key), 0)
+            if device.ready_second <= second:
+                yield request._replace(grant=self._create_grant(device, second, tag_bits))
+            end = self.series[key].get_durable_end()
+            if end is not None and device.acknowledgement_second <= second:
+                item = BranchAcknowledgement(request.address, device.stream_id, min(end, second))
+                yield request._replace(ready_second=0, announcement=item)
 
     def record_beacon(self, beacon: Beacon) -> None:
         """Grant nothing more until the answers to `beacon` are due, and longer after misses."""
+        items = beacon.announcements if self._devices else ()
+        stream_ids = {each.stream_id for each in items if type(each) is BranchAcknowledgement}
+        for each in self._devices.values():
+            if each.stream_id in stream_ids:
+                each.acknowledgement_second = beacon.second + self._block_length // 2
         for grant in beacon.grants if self._devices else ():
             if device := self.find_device(grant):
                 backoff = min(device.miss_count * BEACON_PERIOD_SECONDS, self._block_length)
