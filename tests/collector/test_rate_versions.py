@@ -87,9 +87,12 @@ def test_failover_causes_no_rate_command():
 
 def test_nothing_is_acknowledged_or_commanded_before_it_is_durable():
     run = LinkRun(create_values(8, 400))
-    run.is_replicating = False
+    while len(run.summary.branches) < 8:
+        run.run_until(run.elapsed_seconds + 1)
+    run.is_replicating, second = False, run.field.second
     assert run.run_until(300).counters["rate_changes"]
-    assert run.blocks and not run.acknowledgements and not run.counters["rate_commands"]
+    assert run.blocks[-1].start > second and not run.counters["rate_commands"]
+    assert all(end <= second for _, _, end, _ in run.acknowledgements)
     run.is_replicating = True
     assert run.run_to_completion().counters["rate_commands"]
 
