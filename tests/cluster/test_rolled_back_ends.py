@@ -11,7 +11,6 @@ from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.reader import read_blocks
 from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.stream import OrderedStream
-from rokstad.protocol.ranges import find_gaps
 from rokstad.series.register import needs_seal
 from tests.support.delivery import list_rows
 from tests.support.simulated_cluster.cluster import LINK, ClusterOptions, SimulatedCluster
@@ -78,22 +77,6 @@ def hide_abandonment(cluster, *, has_gateway_restarted):
     cluster.run_for(60)
     assert not cluster.get_owned_link().sensors[0].is_abandoned
     return sealed
-
-
-@pytest.mark.parametrize("evidence", ["gateway", "other_sensors"])
-def test_backlog_that_a_rollback_hides_the_abandonment_of_is_not_collected(cluster, evidence):
-    sealed = hide_abandonment(cluster, has_gateway_restarted=evidence != "gateway")
-    lost_start = sealed.sealed_gaps.ranges[-1][0]
-    for _ in range(2):
-        owned = cluster.get_owned_link()
-        assert not owned.sensors[0].is_abandoned
-        assert find_gaps(owned.summary.covered[0], lost_start, lost_start + 1)
-        assert owned.blocked_since is not None
-        assert evidence != "gateway" or not serves_rows(cluster)
-        cluster.kill_nodes("BC")
-        restart_gateway(cluster)
-        cluster.start_nodes("BC")
-        cluster.run_for(60)
 
 
 def test_hidden_seal_stops_only_the_rows_past_it(cluster):

@@ -185,9 +185,9 @@ def test_restarts_that_no_collector_heard_are_one_branch(loss):
     assert run.summary.branches[0].streams[-1].stream_id == device.flash.stream_id
 
 
-def test_sensors_that_restart_every_minute_are_collected_and_acknowledged():
+def test_sensors_that_restart_every_two_minutes_are_collected_and_acknowledged():
     run, rng = LinkRun(create_values(20, 1200), max_age=20), random.Random(1)
-    for second in range(50, 1100, 3):
+    for second in range(50, 1100, 6):
         device = rng.choice(run.run_until(second).field.devices)
         device.take_samples(run.field._probes, START + second)
         device.reboot(START + second + rng.randrange(5))

@@ -53,7 +53,7 @@ class VirtualLink:
             self.clock_id += 1
             self.sensor_offset_us = self.rng.randrange(1 << 40)
             self.set_system_clock()
-        self.flash = Flash(self.flash.device)
+        self.flash = Flash(self.flash.device, self.rng.getrandbits(24))
         (provisioning,) = provision_sensors(CONFIG)
         self.host = SensorHost(
             provisioning, self.flash, self.read_sample,
@@ -198,7 +198,7 @@ def test_samples_that_a_restored_flash_lacks_are_lost(is_copy_stamped, keeps_clo
     link.run_seconds(300, downlink_delay=np.inf)
     copy, start = deepcopy(link.flash.device), len(link.samples)
     link.run_seconds(30, downlink_delay=np.inf)
-    link.flash, end = Flash(copy), len(link.samples)
+    link.flash, end = Flash(copy, 1), len(link.samples)
     link.reboot_sensor(keeps_clock=keeps_clock)
     link.flash.record_rollback(link.clock_id, link.monotonic_us // MICROSECONDS)
     link.reboot_sensor(keeps_clock=True)

@@ -158,7 +158,7 @@ def test_merged_chunk_has_the_runs_of_each_device():
 
 def test_upload_follows_an_installation_to_its_address_after_a_restore():
     sensor, stream = replace(SENSOR, installation_id=5), create_stream(None, 100, time_error=2)
-    device = DeviceRecords(0, compute_identity(sensor), 0, [create_block(100, 110)], (stream,))
+    device = DeviceRecords(0, compute_identity(sensor), [create_block(100, 110)], (stream,))
     sensors = [replace(sensor, sensor_id="other"), replace(sensor, address=1)]
     view = SeriesView(sensors, LinkSummary())
     first = plan_upload(Chunk([device]), sensors, view, BranchRecorder(view))

@@ -130,7 +130,7 @@ def _holds_cell(sensor: Sensor, second: int, leased_seconds: dict[Session, set[i
     own, settings = sensor._provisioning, sensor.settings
     coding, grant = settings.rate.coding, settings.rate.grant
     has_lease = sensor._lease_start <= second < sensor._lease_end or (
-        sensor.admission.takes_lease and second in leased_seconds.get(settings.session, ())
+        sensor.takes_lease and second in leased_seconds.get(settings.session, ())
     )
     rank = own.address // own.rotation.block_length
     return (

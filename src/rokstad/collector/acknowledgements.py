@@ -72,7 +72,7 @@ class Acknowledger:
     def record_admission(self, item: Admission, second: int) -> None:
         """Note that the beacon of `second` has `item`."""
         row = self._rows[item.address]
-        row.needs_admission = row.is_restarting = False
+        row.needs_admission, row.is_restarting, row.reported_second = False, False, None
         self._settled.discard(item.address)
         self._unsettled.pop(item.address, None)
         if item.is_provisional:

@@ -497,6 +497,7 @@ class LinkCollector:
             self._others.record_branch(branch, self.second, is_heard=False)
         elif row.rate.stream_id != stream_id:
             row.needs_admission, row.rate.header = True, _get_header(branch)
+            row.reported_second = self.second
             if row.rate.stream_id or not (inquiry and inquiry.events):
                 self.scheduler.resume_sensor(address)
             self.rate_controller.bind_stream(address, stream_id, self.second + _BEACON_LEAD_SECONDS)
@@ -525,7 +526,6 @@ class LinkCollector:
             if row.is_restarting:  # An admission displaces no unreported device.
                 self.scheduler.request_stream(row.address, 0)
             return
-        row.reported_second = self.second
         if row.presence is not Presence.PRESENT:
             self._sensors.set_presence(row, Presence.PRESENT, self.second)
 

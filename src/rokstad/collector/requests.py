@@ -316,9 +316,10 @@ class RequestFinder:
         return row.sampled_until is not None or row.series.valid_until <= self.second
 
     def _create_admission(self, row: SensorRow) -> Request:
-        """A device that has reported needs it only for acknowledgements, so its blocks go first."""
+        """A new device needs it only for acknowledgements, so its blocks go first."""
         rate, need, ready_second = row.rate, Need.REPORT, 0
         is_awaited = self._has_ended(row) or row.is_restarting or row.has_second_device
+        is_awaited |= rate.active.grant is not None
         if row.reported_second is not None and not is_awaited:
             need, ready_second = Need.ADMISSION, row.reported_second + self.grid.block_length
         request = self._create_request(need, row, None, ready_second)

@@ -103,7 +103,7 @@ class SensorRow:
     # Whether the outcome of a stream report is outstanding, or of its streams' proposal.
     awaits_stream: bool = False
     awaits_branch: bool = False
-    # Whether an admission is to be sent, and when the device last reported its stream. One
+    # Whether an admission is to be sent, and when the device reported a new stream. One
     # that `is_restarting` has sent only a restart report, and no block until the admission.
     needs_admission: bool = False
     reported_second: int | None = None

@@ -14,8 +14,6 @@ class State(enum.Enum):
     UNREPORTED = enum.auto()
     REPORTED = enum.auto()
     ADMITTED = enum.auto()
-    # It was reported to an earlier session.
-    UNCONFIRMED = enum.auto()
     # Another device supplies the series.
     DISPLACED = enum.auto()
 
@@ -44,7 +42,6 @@ _ANSWERS = {
         },
     ),
     State.REPORTED: (Answer.FULL, {GrantKind.CLAIM: Answer.NONE}),
-    State.UNCONFIRMED: (Answer.FULL, {GrantKind.CLAIM: Answer.NONE}),
     State.ADMITTED: (
         Answer.FULL,
         {GrantKind.STREAM_REPORT: Answer.NONE, GrantKind.CLAIM: Answer.NONE},
@@ -76,11 +73,6 @@ class AdmissionState:
         """Whether the device asks to be identified."""
         return self.state is State.UNREPORTED or self.state is State.DISPLACED
 
-    @property
-    def takes_lease(self) -> bool:
-        """An unreported device risks one byte in its standing cell, so that it is noticed."""
-        return self.state is not State.UNCONFIRMED and self.state is not State.DISPLACED
-
     def choose_answer(self, grant: Grant) -> Answer:
         """Return what `grant` gets."""
         kind = grant.terms.kind
@@ -98,9 +90,9 @@ class AdmissionState:
             self.state = State.REPORTED
 
     def start_session(self) -> None:
-        """A new collector may not know the standing grant, so the lease waits for a renewal."""
-        if not self.is_unknown:
-            self.state = State.UNCONFIRMED
+        """A new collector may not know the stream."""
+        if self.state is State.ADMITTED:
+            self.state = State.REPORTED
 
     def apply_admission(self, item: Admission, second: int) -> None:
         """Take an admission for the own address, in the beacon of `second`."""

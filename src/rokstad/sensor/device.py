@@ -125,6 +125,8 @@ class Sensor:
         # None until a beacon has set the clock.
         self._duty: DutyCredit | None = None
         self._lease_start = self._lease_end = 0
+        # False while the collector of a new session may not know the standing grant.
+        self._is_cell_known = True
         self._biases = [0] * (1 << BIAS_GROUP_BITS)
         self._turns: Sequence[Turn] = ()
 
@@ -132,6 +134,11 @@ class Sensor:
     def has_alert(self) -> bool:
         """Whether a crossing waits for its acknowledgement."""
         return self._crossings.crossing is not None
+
+    @property
+    def takes_lease(self) -> bool:
+        """Whether a beacon that renews the lease does so for this sensor."""
+        return self._is_cell_known and self.admission.state is not State.DISPLACED
 
     @property
     def admission(self) -> AdmissionState:
@@ -175,6 +182,7 @@ class Sensor:
             self._crossings.attempt_second = second
         if is_new_session:
             self._biases = [0] * len(self._biases)
+            self._is_cell_known = False
             admission.start_session()
         self._beacon_second, self._turns = second, orders.turns.get(own.address, ())
         items = orders.announcements
@@ -187,7 +195,7 @@ class Sensor:
             if admission.is_unknown:
                 self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
             reception = Reception(acknowledged, self._turns)
-        if beacon.renews_lease and admission.takes_lease:
+        if beacon.renews_lease and self.takes_lease:
             if second >= self._lease_end:
                 self._lease_start = second + 1
             self._lease_end = orders.lease_end
@@ -305,6 +313,7 @@ class Sensor:
                 case RateCommand() if item.version > settings.rate.version:
                     if not admission.is_unknown:
                         settings = replace(settings, rate=item.apply_to(settings.rate))
+                        self._is_cell_known = True
                 case Bias():
                     self._biases[item.group] = item.bit_count
                 case AlertAcknowledgement():
@@ -316,6 +325,7 @@ class Sensor:
                 case Acknowledgement() if self._is_listed(item.ranges):
                     if admission.apply_acknowledgement(item, beacon.second):
                         until = until if item.until is None else item.until
+        self._is_cell_known |= admission.state is State.ADMITTED
         is_write_due, acknowledged = settings != self.settings, None
         if until is not None and (bounds := self._flash.bounds):
             start, end = self._flash.get_oldest_second(), min(until, bounds.next_second)

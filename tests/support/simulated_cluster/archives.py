@@ -132,6 +132,7 @@ class ArchivingCluster(SimulatedCluster):
             for link, replica_set in self.initial_configuration.placements.items():
                 if node.name in replica_set.nodes:
                     self._write_history(node, link)
+        self.record_first_streams()
         self.start_nodes(self.nodes)
         poll_stream = self.clients._poll_stream
 

@@ -11,6 +11,7 @@ from rokstad.configuration.replica_set import ReplicaSet, get_majority_size
 from rokstad.formats.scenario import RadioOutage, RadioSettings, SensorReboot
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import Branch, Record, Stream
 from rokstad.sensor.flash import DEFAULT_CAPACITY
 from tests.support.simulated_cluster.clients import Clients
 from tests.support.simulated_cluster.coordinator import Coordinator
@@ -87,6 +88,18 @@ class SimulatedCluster:
         for process in (*self.nodes.values(), self.site):
             network.processes[process.name] = process
             process.start_process()
+
+    def record_first_streams(self) -> None:
+        """Store each device's branch, so that records which a test writes count as that device's."""
+        for link, link_field in self.site.fields.items():
+            link_field._probes.load_until(START_SECOND + 1, START_SECOND)
+            branches: list[Record] = []
+            for address, device in enumerate(link_field.devices):
+                device.take_samples(link_field._probes, START_SECOND + 1)
+                stream = Stream(device.flash.stream_id, address, *device.flash.find_stream(0))
+                branches.append(Branch(address, (0, 1), (stream,)))
+            for name in self.initial_configuration.placements[link].nodes:
+                self.nodes[name].write_records(link, branches)
 
     def close(self) -> None:
         for node in self.nodes.values():

@@ -29,6 +29,7 @@ def run_cluster(*, has_gateway: bool = True, **options: Any) -> Iterator[Simulat
     with closing(SimulatedCluster(ClusterOptions(**options))) as cluster:
         if not has_gateway:
             cluster.site.kill_process()
+            cluster.record_first_streams()
         cluster.run_for(3.5)
         yield cluster
         cluster.heal_faults()
