@@ -20,8 +20,8 @@ _MAX_PERIOD_SECONDS = 20
 _MAX_RANGES = 16
 # The admissions are renewed this many times at a session's start, and before `since` rises.
 _RENEWAL_COUNT = 4
-# One acknowledgement in this many has a further renewal, and a cell for claims.
-_RENEWAL_PERIOD = 12
+# One acknowledgement in this many has a cell for claims.
+_CLAIM_PERIOD = 12
 # An earlier owner may not have raised `since` for a stream that was this recent at its last block.
 _UNSETTLED_SECONDS = 120
 _CLAIM = Grant(0, Terms(GrantKind.CLAIM), CLAIM_BYTES)
@@ -91,8 +91,8 @@ class Acknowledger:
             self._raise_since()
         if is_due:
             self._round += 1
-            self.is_claim_due |= not self._round % _RENEWAL_PERIOD
-            if self.is_provisional or not self._round % _RENEWAL_PERIOD:
+            self.is_claim_due |= not self._round % _CLAIM_PERIOD
+            if self.is_provisional:
                 self._renewal_count = max(self._renewal_count, 1)
         if self._renewal_count:
             self._add_renewal(builder, max_ranges)

@@ -90,7 +90,7 @@ class SimulatedCluster:
             process.start_process()
 
     def record_first_streams(self) -> None:
-        """Store each device's branch, so that records which a test writes count as that device's."""
+        """Store each device's branch, so that the records that a test writes are that device's."""
         for link, link_field in self.site.fields.items():
             link_field._probes.load_until(START_SECOND + 1, START_SECOND)
             branches: list[Record] = []
