@@ -17,13 +17,20 @@ def read_monotonic_us() -> int:
     return time.clock_gettime_ns(_MONOTONIC_CLOCK) // 1000
 
 
-def read_raw_us() -> int:
-    """Return the oscillator's microseconds, which no time daemon steps or slews."""
-    return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) // 1000
+class LocalClock:
+    """The machine's oscillator plus its suspends. No time daemon steps or slews it."""
+
+    def __init__(self) -> None:
+        self._suspended_us = _read_suspended_us()
+
+    def read_time_us(self) -> int:
+        # A delay between the two reads of `_read_suspended_us` can only lower its result.
+        self._suspended_us = max(self._suspended_us, _read_suspended_us())
+        return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) // 1000 + self._suspended_us
 
 
-def read_suspended_us() -> int:
-    """Return the part of the monotonic time in which the machine was suspended, on Linux."""
+def _read_suspended_us() -> int:
+    """The raw clock stops in a suspend on Linux. On macOS it continues, and this is 0."""
     return read_monotonic_us() - time.clock_gettime_ns(time.CLOCK_MONOTONIC) // 1000
 
 
@@ -33,12 +40,9 @@ def read_system_us() -> int:
 
 
 @functools.cache
-def derive_clock_id(scope: str = "") -> int:
-    """Return a nonzero id of the monotonic clocks, which differs for each `scope`.
-
-    It is random if the system has no boot id.
-    """
+def derive_clock_id() -> int:
+    """Return a nonzero id of the monotonic clocks. It is random if the system has no boot id."""
     identity = b"".join(path.read_bytes() for path in _IDENTITY_FILES if path.exists())
     if not _IDENTITY_FILES[0].exists():
         identity = secrets.token_bytes(16)
-    return int.from_bytes(hashlib.blake2s(identity + scope.encode(), digest_size=8).digest()) | 1
+    return int.from_bytes(hashlib.blake2s(identity, digest_size=8).digest()) | 1

@@ -155,6 +155,7 @@ SCENARIOS = (
     kill_sensor_twice_before_first_contact,
     report_wrong_gateway_beside_another,
     report_wrong_node,
+    request_time_from_paused_gateway,
 )
 
 
@@ -168,16 +169,10 @@ def outcomes(tmp_path_factory):
         )
         links = {link: DeviceLink(cluster, link, directory / link) for link in LINKS}
         links["steady"].start_gateway()
-        scenarios = *SCENARIOS, request_time_from_paused_gateway
-        with ThreadPoolExecutor(len(scenarios)) as executor:
-            return {scenario: executor.submit(scenario, links) for scenario in scenarios}
+        with ThreadPoolExecutor(len(SCENARIOS)) as executor:
+            return {scenario: executor.submit(scenario, links) for scenario in SCENARIOS}
 
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
 def test_timestamps_stay_true(outcomes, scenario):
     outcomes[scenario].result()
-
-
-@pytest.mark.xfail(strict=True, reason="only the next vote shows a gateway its own pause")
-def test_paused_gateway_replies_with_no_wrong_time(outcomes):
-    outcomes[request_time_from_paused_gateway].result()

@@ -37,7 +37,7 @@ ADDRESS = ("127.0.0.1", 1)
 
 def send_uplink(radio, time_us, payload, now_us=10_000_000):
     data = encode_datagram(Uplink(time_us, payload), KEY)
-    assert radio.receive_datagram(data, ADDRESS, now_us=now_us, verified_us=0) is None
+    assert radio.receive_datagram(data, ADDRESS, now_us=now_us) is None
 
 
 def test_the_documented_datagram_vector():
@@ -51,24 +51,23 @@ def test_the_documented_datagram_vector():
     assert not any(decode_datagram(data[:length], KEY) for length in range(len(data)))
 
 
-def test_only_the_additions_to_version_2_have_version_3():
-    datagrams = [datagram.TimeReply(1, 2, 3, references) for references in (b"", bytes(64))]
-    datagrams += [datagram.Subscription(1), datagram.TimeReport(1)]
-    assert [encode_datagram(each, KEY)[2] for each in datagrams] == [2, 3, 2, 3]
+def test_only_the_additions_to_version_2_have_version_4():
+    datagrams = TimeReply(1, 2, 3), TimeReply(1, 2, 3, 0), Subscription(1), Subscription(1, 0)
+    assert [encode_datagram(each, KEY)[2] for each in datagrams] == [2, 4, 2, 4]
 
 
 def test_authentic_datagrams_of_any_content_are_handled():
     rng, decoded_types = random.Random(1), set()
-    for version, kind, size in itertools.product(range(4), range(6), range(30)):
+    for version, kind, size in itertools.product(range(6), range(6), range(34)):
         body = datagram.MAGIC + bytes([version, kind]) + rng.randbytes(size)
         data = body + datagram._compute_mac(body, KEY)
         if (decoded := decode_datagram(data, KEY)) is not None:
             assert encode_datagram(decoded, KEY) == data
             decoded_types.add(type(decoded))
         radio = UdpRadio(RadioBudget(), KEY, now_us=0)
-        radio.receive_datagram(data, ADDRESS, now_us=0, verified_us=0)
+        radio.receive_datagram(data, ADDRESS, now_us=0)
         assert radio.counters.total() + radio.subscriber_count == 1
-    assert len(decoded_types) == 5
+    assert len(decoded_types) == 4
 
 
 def test_the_radio_keeps_timely_packets_once():
@@ -90,9 +89,11 @@ def test_two_devices_fit_one_slot_and_a_third_exceeds_the_budget():
 
 def test_subscribers_get_the_time_and_beacons_until_they_expire():
     radio, beacon = UdpRadio(RadioBudget(), KEY, now_us=0), Packet(900_000, b"beacon")
-    subscription = encode_datagram(Subscription(77), KEY)
-    reply = radio.receive_datagram(subscription, ADDRESS, now_us=5, verified_us=3)
-    assert decode_datagram(reply, KEY) == TimeReply(77, 5, 3)
+    for link_us, error_us in ((None, None), (0, 9)):
+        data = encode_datagram(Subscription(77, link_us), KEY)
+        subscription = radio.receive_datagram(data, ADDRESS, now_us=5)
+        reply = radio.encode_reply(subscription, now_us=5, verified_us=3, error_us=9)
+        assert decode_datagram(reply, KEY) == TimeReply(77, 5, 3, error_us)
     assert [address for _, address in radio.address_beacon(beacon, now_us=0)] == [ADDRESS]
     assert radio.address_beacon(beacon, now_us=900_001) == []
     radio.drain_arrivals(datagram.SUBSCRIPTION_TIMEOUT_SECONDS)

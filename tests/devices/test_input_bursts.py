@@ -7,7 +7,6 @@ import pytest
 
 from rokstad.devices.sample_input import LiveInput
 from tests.devices.test_sensor_host import MICROSECONDS, VirtualLink
-from tests.devices.test_unverified_samples import pause_sensor, run_outage
 
 PERIOD_US = 50_000
 
@@ -20,15 +19,14 @@ class InstrumentLink(VirtualLink):
         self.is_polling = True
         self.input = LiveInput(reader, lambda: self.monotonic_us, refuses_recordings=True)
         super().__init__(1)
-        self.host._get_arrival_us = lambda: self.input.arrival_us
-        self.host._poll_input = self.input.poll_lines
 
     def read_sample(self, sample_us, until_us):
         if not self.has_input:
             return None
-        if not np.isnan(value := self.input.read_sample(sample_us, until_us)):
-            self.samples.append(value)
-        return value
+        sample = self.input.read_sample(sample_us, until_us)
+        if not np.isnan(sample.value):
+            self.samples.append(sample.value)
+        return sample
 
     def write_lines(self, line_count):
         os.write(self.writer, b"%.3f\n" % (self.true_us / MICROSECONDS) * line_count)
@@ -42,60 +40,64 @@ class InstrumentLink(VirtualLink):
         return super()._run_sensor()
 
 
+def get_input_end(link):
+    return link.host._get_due_time() - link.host._subscription_delay_us
+
+
 @pytest.fixture
 def link():
     descriptors = os.pipe()
     link = InstrumentLink(*descriptors)
     link.run_seconds(20)
-    run_outage(link, 15)
+    link.run_outage(15)
     yield link
     for descriptor in descriptors:
         os.close(descriptor)
 
 
 def test_instrument_that_catches_up_at_a_step_of_the_system_clock_shifts_no_timestamp(link):
-    pause_sensor(link, 10)
+    link.pause_sensor(10)
     link.next_line_us = link.true_us
     start = len(link.samples)
-    run_outage(link, 25)
+    link.run_outage(25)
     link.set_system_clock()
     link.write_lines(10 * MICROSECONDS // PERIOD_US)
-    run_outage(link, 12)
+    link.run_outage(12)
     link.run_seconds(20)
-    assert set(link.collect_states()[start : start + 20]) == {"lost"}
+    assert set(link.collect_states()[start : start + 20]) == {"uncertain"}
 
 
 def test_short_pauses_before_a_long_one_shift_no_timestamp(link):
     start = len(link.samples)
     for pause_seconds in [0.4] * 6 + [30]:
-        pause_sensor(link, pause_seconds)
-        run_outage(link, 5)
+        link.pause_sensor(pause_seconds)
+        link.run_outage(5)
     link.run_seconds(20)
-    assert set(link.collect_states()[start : start + 30]) == {"lost"}
+    assert set(link.collect_states()[start : start + 30]) == {"uncertain"}
 
 
-def test_extra_lines_lose_no_sample_after_the_correction_of_the_system_clock(link):
-    pause_sensor(link, 15)
+def test_extra_lines_lose_no_sample_after_a_pause(link):
+    link.pause_sensor(15)
     link.set_system_clock()
-    run_outage(link, 5)
+    link.run_outage(5)
     start = len(link.samples)
-    run_outage(link, 30)
+    link.run_outage(30)
     link.write_lines(20)
-    run_outage(link, 10)
+    link.run_outage(10)
     link.run_seconds(20)
-    assert set(link.collect_states()[start:]) == {"ok"}
+    assert set(link.collect_states()[start:]) == {"ok", "uncertain"}
 
 
 def test_line_of_a_pause_just_before_a_subscription_gets_no_later_timestamp(link):
     link.run_seconds(20)
-    while not link.host._get_input_end() < link.run_times[-1][0] < link.host._get_due_time():
+    while not get_input_end(link) < link.run_times[-1][0] < link.host._get_due_time():
         link.run_seconds(0.001)
     # A slow instrument writes one line at the start of the pause.
     link.write_lines(1)
-    pause_sensor(link, 3)
+    link.pause_sensor(3)
     link.next_line_us = link.true_us + 5 * MICROSECONDS
     link.run_seconds(20)
-    assert link.collect_states().count("lost") <= 4
+    assert link.collect_states().count("uncertain") <= 4
 
 
 def test_line_of_a_pause_during_a_round_trip_gets_no_earlier_timestamp(link):
@@ -103,12 +105,12 @@ def test_line_of_a_pause_during_a_round_trip_gets_no_earlier_timestamp(link):
     link.next_line_us = np.inf
     link.run_seconds(2)
     # The input thread's last poll precedes the end of the input, and the subscription follows it.
-    while not link.run_times[-1][0] < link.host._get_input_end() < link.monotonic_us - 100_000:
+    while not link.run_times[-1][0] < get_input_end(link) < link.monotonic_us - 100_000:
         link.run_seconds(0.001)
     link.is_polling = False
     link.run_seconds(0.001)
     link.is_polling = True
-    pause_sensor(link, 4)
+    link.pause_sensor(4)
     link.write_lines(1)
     link.run_seconds(20)
-    assert link.collect_states()[-1] == "lost"
+    assert link.collect_states()[-1] == "uncertain"

@@ -29,7 +29,8 @@ class Pipe:
             self.now_us += 100_000
 
     def read_samples(self, seconds):
-        return [self.input.read_sample(each * 10**6, each * 10**6) for each in seconds]
+        samples = [self.input.read_sample(each * 10**6, each * 10**6) for each in seconds]
+        return [sample and sample.value for sample in samples]
 
 
 @pytest.fixture
@@ -44,7 +45,7 @@ def test_each_line_of_a_regular_file_is_one_sample(tmp_path):
     with (tmp_path / "input").open() as file:
         sample_input = open_sample_input(file.fileno(), lambda: 0, refuses_recordings=True)
         read_sample = sample_input.read_sample
-        samples = list(iter(lambda: read_sample(0, 0), None))
+        samples = [sample.value for sample in iter(lambda: read_sample(0, 0), None)]
     np.testing.assert_array_equal(samples, [1.5, np.nan, np.nan, np.nan, -2000])
 
 
@@ -56,6 +57,13 @@ def test_live_lines_keep_their_time_however_late_they_are_read(pipe):
         pipe.run_seconds(1)
     pipe.writer.close()
     np.testing.assert_equal(pipe.read_samples(range(32)), [np.nan, 1, np.nan, *range(3, 31), None])
+
+
+def test_a_sample_states_when_its_line_arrived(pipe):
+    pipe.run_seconds(0.7)
+    pipe.writer.write(b"5\n")
+    pipe.run_seconds(1)
+    assert pipe.input.read_sample(10**6, 10**6) == (5, -400_000, -300_000)
 
 
 def test_lines_that_arrived_while_the_process_was_stopped_are_skipped(pipe):

@@ -3,25 +3,23 @@
 import heapq
 import random
 from collections import deque
-from copy import deepcopy
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from rokstad.devices.datagram import derive_datagram_key
+from rokstad.devices.sample_input import Sample
 from rokstad.devices.sensor_host import SensorHost
 from rokstad.devices.udp_radio import UdpRadio
 from rokstad.errors import RokstadError
-from rokstad.gateway.reference_clocks import ClockReference, encode_references
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS, LinkConfig
 from rokstad.sensor.flash import Flash, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
 from rokstad.simulation.runner import create_local_links
+from tests.support.timeline import DAY, START, list_time_errors
 
-START = 1_798_761_600
-DAY = 86_400
 CONFIG = LinkConfig("l", (SensorInfo("a", "d", "l", "k", address=0),), bytes(32), max_age=10)
 KEY = derive_datagram_key(CONFIG.derive_beacon_key())
 
@@ -33,8 +31,6 @@ class VirtualLink:
         self.rng = random.Random(seed)
         self.true_us = self.gateway_error_us = self.verified_us = self.clock_id = 0
         self.flash, self.samples, self.has_input = create_memory_flash(self.rng), [], True
-        # Link time minus the raw clocks of the gateway and a node, by clock id.
-        self.raw_offsets_us = {1: 0, 2: 0}
         self.downlink, self.run_times = [], deque(maxlen=100)
         self.radio = UdpRadio(CONFIG.budget, KEY, now_us=START * MICROSECONDS)
         self.collector = create_local_links({"l": CONFIG}, START, has_side_information=False)["l"]
@@ -58,6 +54,7 @@ class VirtualLink:
         self.host = SensorHost(
             provisioning, self.flash, self.read_sample,
             rng=self.rng, clock_id=self.clock_id, now_us=self.monotonic_us,
+            system_us=self.monotonic_us + self.system_offset_us,
         )  # fmt: skip
 
     def read_sample(self, sample_us, _until_us):
@@ -66,9 +63,9 @@ class VirtualLink:
             return None
         local_us, true_us = min(self.run_times, key=lambda times: abs(times[0] - sample_us))
         if abs(local_us - sample_us) > 300_000:
-            return np.nan
+            return Sample(np.nan)
         self.samples.append(true_us / MICROSECONDS)
-        return self.samples[-1]
+        return Sample(self.samples[-1], local_us - sample_us, local_us - sample_us)
 
     def run_seconds(self, seconds, *, downlink_delay=0.0, is_sensor_stopped=False):
         end_us = self.true_us + seconds * MICROSECONDS
@@ -86,13 +83,26 @@ class VirtualLink:
         seconds = table["timestamp"].cast(pa.int64()).to_numpy() // MICROSECONDS - START
         values, states = table["value"].to_numpy(), np.array(table["state"].to_pylist())
         assert (np.diff(seconds) == 1).all()
-        assert np.nanmax(np.abs(values - seconds)) < 1
+        errors = list_time_errors(self.flash)[seconds + START - self.flash.bounds.first_second]
+        assert not (np.abs(values - seconds) > 2.0**errors).any()
+        states = np.where(errors > 0, np.where(states == "lost", "lost", "uncertain"), states)
         return [
-            "ok" if (np.abs(values - sample) <= 0.05).any()
+            str(states[is_match][0]) if (is_match := np.abs(values - sample) <= 0.05).any()
             else "lost" if "lost" in states[np.abs(seconds - sample) < 1]
             else "hidden"
             for sample in self.samples
         ]  # fmt: skip
+
+    def run_outage(self, seconds):
+        """Lose the datagrams of both directions."""
+        self.radio.receive_datagram = lambda *_, **__: None
+        self.run_seconds(seconds, downlink_delay=np.inf)
+        del self.radio.receive_datagram
+
+    def pause_sensor(self, seconds):
+        paused_us = self.true_us
+        self.run_seconds(seconds, is_sensor_stopped=True, downlink_delay=np.inf)
+        self.sensor_offset_us -= self.true_us - paused_us
 
     def _run_sensor(self):
         while self.downlink and self.downlink[0][0] <= self.true_us:
@@ -106,16 +116,10 @@ class VirtualLink:
         link_us = START * MICROSECONDS + self.true_us
         for data in uplink:
             now_us = link_us + self.gateway_error_us
-            references = [ClockReference(*each) for each in self.raw_offsets_us.items()]
-            reply = self.radio.receive_datagram(
-                data,
-                ("sensor",),
-                now_us=now_us,
-                verified_us=self.verified_us,
-                references=encode_references(references) if references else b"",
-            )
-            if reply:
-                yield reply
+            if subscription := self.radio.receive_datagram(data, ("sensor",), now_us=now_us):
+                yield self.radio.encode_reply(
+                    subscription, now_us=now_us, verified_us=self.verified_us
+                )
         if (second := link_us // MICROSECONDS) > self.radio.second:
             if not self.gateway_error_us:
                 self.verified_us = link_us
@@ -185,27 +189,35 @@ def test_a_pause_of_the_machine_and_its_clock_shifts_no_timestamp(seed, pause_se
     link.sensor_offset_us -= link.true_us - paused_us
     link.run_seconds(20)
     states = link.collect_states()
-    assert (states.count("ok"), states.count("lost")) == (len(states) - 1, 1)
+    assert (states.count("ok"), states.count("uncertain")) == (len(states) - 2, 2)
 
 
-@pytest.mark.parametrize("keeps_clock", [False, True])
-@pytest.mark.parametrize("is_copy_stamped", [False, True])
-def test_samples_that_a_restored_flash_lacks_are_lost(is_copy_stamped, keeps_clock):
+@pytest.mark.parametrize("pause_seconds", [6, 700])
+def test_pause_in_an_outage_makes_only_the_samples_of_that_outage_uncertain(pause_seconds):
     link = VirtualLink()
     link.run_seconds(20)
-    if not is_copy_stamped:
-        link.reboot_sensor(keeps_clock=True)
-    link.run_seconds(300, downlink_delay=np.inf)
-    copy, start = deepcopy(link.flash.device), len(link.samples)
-    link.run_seconds(30, downlink_delay=np.inf)
-    link.flash, end = Flash(copy, 1), len(link.samples)
-    link.reboot_sensor(keeps_clock=keeps_clock)
-    link.flash.record_rollback(link.clock_id, link.monotonic_us // MICROSECONDS)
-    link.reboot_sensor(keeps_clock=True)
+    link.run_outage(10)
+    link.pause_sensor(pause_seconds)
+    link.run_outage(10)
+    end = len(link.samples)
     link.run_seconds(20)
     states = link.collect_states()
-    assert (set(states[start:end]), set(states[end:])) == ({"lost"}, {"ok"})
-    assert set(states[:start]) == ({"ok"} if is_copy_stamped or keeps_clock else {"ok", "lost"})
+    assert (set(states[21:end]), set(states[:18] + states[end + 3 :])) == ({"uncertain"}, {"ok"})
+
+
+def test_no_unverified_second_is_transmitted_while_only_beacons_arrive():
+    """A second that was on air must not get another timestamp."""
+    link = VirtualLink()
+    link.run_seconds(60)
+    link.radio.encode_reply = lambda *_, **__: b""
+    link.run_seconds(2)
+    packet_count = link.radio.counters["packets"]
+    link.run_seconds(30)
+    assert link.radio.counters["packets"] == packet_count > 0
+    link.pause_sensor(20)
+    del link.radio.encode_reply
+    link.run_seconds(20)
+    assert set(link.collect_states()[63:90]) == {"uncertain"}
 
 
 def test_a_drifting_oscillator_is_corrected_without_a_lost_sample():
@@ -223,7 +235,7 @@ def test_a_flash_with_future_timestamps_is_reported_instead_of_discarding_sample
         link.run_seconds(20)
 
 
-def test_samples_between_two_power_losses_without_link_time_are_delivered_as_lost():
+def test_samples_between_two_power_losses_without_link_time_are_delivered_as_uncertain():
     link = VirtualLink()
     link.run_seconds(30)
     sample_counts = []
@@ -232,7 +244,7 @@ def test_samples_between_two_power_losses_without_link_time_are_delivered_as_los
         sample_counts.append(len(link.samples))
         link.run_seconds(15, downlink_delay=np.inf)
     states, (start, end) = link.collect_states(), sample_counts
-    assert (set(states[start:end]), set(states[:start] + states[end:])) == ({"lost"}, {"ok"})
+    assert (set(states[start:end]), set(states[:start] + states[end:])) == ({"uncertain"}, {"ok"})
 
 
 def test_a_flipped_bit_in_the_backlog_is_delivered_as_sixteen_lost_readings():
@@ -245,15 +257,3 @@ def test_a_flipped_bit_in_the_backlog_is_delivered_as_sixteen_lost_readings():
     device.program_bytes(sector, 0, bytes(content))
     states = link.collect_states()
     assert (set(states[16:32]), set(states[:16] + states[32:])) == ({"lost"}, {"ok"})
-
-
-@pytest.mark.parametrize("is_reassigned", [False, True])
-def test_reassigned_flash_withholds_no_downtime(is_reassigned):
-    rng, (provisioning,) = random.Random(1), provision_sensors(CONFIG)
-    flash = create_memory_flash(rng)
-    flash.append_symbols(0, np.arange(5))
-    flash.fork_series(rng, b"", is_reassigned=is_reassigned)
-    host = SensorHost(provisioning, flash, lambda *_: None, rng=rng, clock_id=1, now_us=0)
-    flash.append_symbols(50_000, np.arange(5))
-    assert flash.find_gap(5) == range(5, 50_000)
-    assert host._sensor._is_withheld(50, 60) != is_reassigned

@@ -1,115 +1,137 @@
-"""The vote on link time, with wrong, jumping, restarted and unreachable clocks."""
+"""Link time and its error, with wrong, pausing, jumping, restarted and unreachable clocks."""
 
 import random
-from dataclasses import dataclass
 
+import msgspec
 import pytest
 
-from rokstad.devices.datagram import TimeReply
-from rokstad.devices.radio_clock import RadioClock
-from rokstad.gateway.link_time import ClockReport, ClockSample, LinkTime, select_voters
+from rokstad.gateway.clock_messages import EstablishedTimes, select_voters
+from rokstad.gateway.link_time import EDGE, ClockSample, LinkTime, SavedTime
+from rokstad.gateway.offsets import UNKNOWN_ERROR_US
 from rokstad.protocol.link import MICROSECONDS
 
 DAY = 86_400
 ERRORS = [-30, 2, DAY, 4 * DAY]
+UNKNOWN = UNKNOWN_ERROR_US / MICROSECONDS
 
 
-@dataclass
 class Machine:
     """The fields ending in `_us` are offsets from true time."""
 
-    incarnation: int
-    monotonic_us: int
-    system_us: int = 0
-    link_offset_us: int | None = None
-    is_reachable: bool = True
-    stall_us: int = 0
+    def __init__(self, rng, true_us):
+        self.monotonic_us, self.system_us = rng.randrange(1 << 40) - true_us, 0
+        self.clock_id, self.times, self.is_reachable = rng.getrandbits(63), EstablishedTimes(), True
 
 
 class Site:
-    def __init__(self, node_count, seed=1):
+    def __init__(self, node_count, seed=1, *, has_edge=False, has_reference=False):
         self.rng, self.true_us = random.Random(seed), 1_798_761_600 * MICROSECONDS
         self.nodes = [f"node-{index}" for index in range(node_count)]
-        self.machines = {}
-        for name in (*self.nodes, "gateway"):
-            self.restart_machine(name)
+        self.peers, self.has_reference = self.nodes + [EDGE] * has_edge, has_reference
+        self.machines, self.time, self.drift_ppm, self.has_sensor = {}, None, 0, False
+        self._saved, self._remainder = None, 0
+        for name in (*self.peers, "gateway"):
+            self.reboot_machine(name)
 
-    def restart_machine(self, name, error_seconds=0):
-        monotonic_us = self.rng.randrange(1 << 40) - self.true_us
-        self.machines[name] = Machine(self.rng.getrandbits(63), monotonic_us)
-        self.set_clock(name, error_seconds)
+    def reboot_machine(self, name, error_seconds=0, downtime_seconds=0):
         if name == "gateway":
-            self.time = LinkTime("l", now_us=self._read_monotonic())
+            self.true_us += downtime_seconds * MICROSECONDS
+        else:
+            self.run_seconds(downtime_seconds)
+        self.machines[name] = Machine(self.rng, self.true_us)
+        self.set_clock(name, error_seconds)
+        self.restart_process(name)
+
+    def restart_process(self, name):
+        machine = self.machines[name]
+        machine.times = EstablishedTimes()
+        if name == "gateway":
+            if state := self.time and self.time.export_state():
+                self._saved = msgspec.json.decode(msgspec.json.encode(state), type=SavedTime)
+            now_us = self._read_monotonic()
+            self.time = LinkTime("l", now_us=now_us, clock_id=machine.clock_id, saved=self._saved)
 
     def set_clock(self, name, error_seconds):
         self.machines[name].system_us = round(error_seconds * MICROSECONDS)
 
+    def cut_backhaul(self, is_reachable=False):
+        for name in self.nodes:
+            self.machines[name].is_reachable = is_reachable
+
+    def run_seconds(self, seconds):
+        for _ in range(round(4 * seconds)):
+            self._advance_time(250_000)
+            self.time.read_time(self._read_monotonic())
+
     def shift_clocks(self, name, seconds):
         """Pause both clocks of a machine if `seconds` is negative, and otherwise make them jump."""
-        machine, shift_us = self.machines[name], seconds * MICROSECONDS
-        self.true_us += max(0, -shift_us)
-        if name != "gateway":
-            for step_us in range(shift_us, 0, 200_000):
-                self.time.read_time(self._read_monotonic() + step_us)
-        machine.monotonic_us += shift_us
-        machine.system_us += shift_us
-        machine.stall_us += max(0, shift_us)
+        if name == "gateway":
+            self.true_us += max(0, -seconds) * MICROSECONDS
+        else:
+            self.run_seconds(max(0, -seconds))
+        self.machines[name].monotonic_us += seconds * MICROSECONDS
+        self.machines[name].system_us += seconds * MICROSECONDS
 
-    def stall_machines(self, paused_name, seconds):
-        """Stop all machines for `seconds`. Only the clocks of `paused_name` stop too."""
-        stall_us = seconds * MICROSECONDS
-        self.true_us += stall_us
-        for name, machine in self.machines.items():
-            if name == paused_name:
-                machine.monotonic_us -= stall_us
-                machine.system_us -= stall_us
-            else:
-                machine.stall_us += stall_us
-
-    def check_no_wrong_time(self):
-        assert abs(self.run_votes()[-1] or 0) < 1
-
-    def run_votes(self, count=3, reply_delay_us=0):
-        """Return the error of link time in seconds after each vote, or None while it waits."""
-        errors = []
+    def run_votes(self, count=3, reply_delay_us=0, interval_seconds=1):
+        """Return link time's error and its bound in seconds after each vote, or None."""
+        results = []
         for _ in range(count):
-            self.true_us += MICROSECONDS
-            self.measure_error()
+            self.run_seconds(interval_seconds)
+            if self.has_sensor:
+                self.time.record_sensor_time(self.true_us, now_us=self._read_monotonic())
             query, sent_us = self.time.create_query(), self._read_monotonic()
-            self.true_us += self.rng.randrange(50_000)
-            reports = {name: self._answer_query(self.machines[name], query) for name in self.nodes}
-            self.true_us += self.rng.randrange(50_000) + reply_delay_us
+            self._advance_time(self.rng.randrange(25_000))
+            reports = {name: self._answer_query(name, query) for name in self.peers}
+            self._advance_time(self.rng.randrange(25_000) + reply_delay_us)
             now_us = self._read_monotonic()
             self.time.count_votes(
                 {
                     name: each and ClockSample(each, sent_us, now_us)
                     for name, each in reports.items()
                 },
+                self.nodes,
                 system_us=self.true_us + self.machines["gateway"].system_us,
                 now_us=now_us,
+                is_outage=True,
             )
-            errors.append(self.measure_error())
-        return errors
+            link_us, bound_us = self.time.read_time(now_us), self.time.compute_error()
+            results.append(
+                link_us and ((link_us - self.true_us) / MICROSECONDS, bound_us / MICROSECONDS)
+            )
+        return results
 
-    def measure_error(self):
-        link_us = self.time.read_time(self._read_monotonic())
-        return None if link_us is None else (link_us - self.true_us) / MICROSECONDS
+    def check_votes(self, expected_error=0, expected_bound=0):
+        for result in self.run_votes():
+            assert result == pytest.approx((expected_error, expected_bound), abs=0.15, rel=1e-3)
 
-    def check_votes(self, expected_error=0):
-        assert self.run_votes() == pytest.approx([expected_error] * 3, abs=0.1)
+    def _advance_time(self, elapsed_us):
+        self.true_us += elapsed_us
+        drift_us, self._remainder = divmod(self._remainder + elapsed_us * self.drift_ppm, 1e6)
+        self.machines["gateway"].monotonic_us += int(drift_us)
 
     def _read_monotonic(self):
         return self.true_us + self.machines["gateway"].monotonic_us
 
-    def _answer_query(self, node, query):
-        if not node.is_reachable:
+    def _answer_query(self, name, query):
+        if not (machine := self.machines[name]).is_reachable:
             return None
-        node.link_offset_us = query.offsets_us.get(node.incarnation, node.link_offset_us)
-        now_us = self.true_us + node.monotonic_us
-        established_us = node.link_offset_us and now_us + node.link_offset_us
-        return ClockReport(
-            node.incarnation, now_us, self.true_us + node.system_us, established_us, node.stall_us
-        )
+        now_us = self.true_us + machine.monotonic_us
+        machine.times.record_query(query, now_us)
+        has_reference = name != EDGE or self.has_reference
+        system_us = self.true_us + machine.system_us
+        return machine.times.create_report("l", now_us, system_us, has_reference=has_reference)
+
+
+def start_site(node_count, **options):
+    (site := Site(node_count, **options)).check_votes()
+    return site
+
+
+def start_outage(**options):
+    site = start_site(3, has_edge=True, **options)
+    site.cut_backhaul()
+    site.check_votes()
+    return site
 
 
 def test_voters_are_the_replicas_and_at_least_three_nodes():
@@ -149,51 +171,72 @@ def test_a_cold_start_waits_while_its_only_two_clocks_disagree():
 @pytest.mark.parametrize("error_seconds", ERRORS)
 @pytest.mark.parametrize("restarted_name", ["gateway", "node-0"])
 @pytest.mark.parametrize("wrong_name", ["gateway", "node-0"])
-def test_established_time_survives_a_restart_with_one_node(
+def test_established_time_survives_a_reboot_with_one_node(
     wrong_name, restarted_name, error_seconds
 ):
-    site = Site(1)
-    site.check_votes()
-    site.restart_machine(restarted_name)
+    site = start_site(1)
+    site.reboot_machine(restarted_name)
     site.set_clock(wrong_name, error_seconds)
-    site.check_votes()
+    # The other machine may instead have paused.
+    site.check_votes(0, max(error_seconds, 0) if wrong_name == restarted_name else 0)
     assert wrong_name in site.time.problem
-    assert site.true_us - site.time.verified_us < MICROSECONDS
+    site.set_clock(wrong_name, 0)
+    site.check_votes()
 
 
+@pytest.mark.parametrize("jump_seconds", [2, DAY])
+@pytest.mark.parametrize("name", ["gateway", "node-0"])
 @pytest.mark.parametrize("node_count", [1, 3])
-def test_a_jump_of_both_gateway_clocks_is_never_served(node_count):
-    site = Site(node_count)
-    site.check_votes()
-    site.machines["gateway"].monotonic_us += DAY * MICROSECONDS
-    site.set_clock("gateway", DAY)
-    assert site.measure_error() is None
+def test_a_jump_of_one_machine_never_advances_link_time(node_count, name, jump_seconds):
+    site = start_site(node_count)
+    site.shift_clocks(name, jump_seconds)
+    site.check_votes(0, jump_seconds if node_count == 1 else 0)
+
+
+@pytest.mark.parametrize("pause_seconds", [2, 20, 600])
+@pytest.mark.parametrize("name", ["gateway", "node-0"])
+@pytest.mark.parametrize("node_count", [1, 2, 3])
+def test_link_time_is_verified_after_pauses_of_one_machine(node_count, name, pause_seconds):
+    site = start_site(node_count)
+    site.has_sensor = pause_seconds > 2
+    for count in range(1, 4):
+        site.shift_clocks(name, -pause_seconds)
+        if (node_count, name, site.has_sensor) == (1, "gateway", False):
+            site.check_votes(-count * pause_seconds, count * pause_seconds)
+        else:
+            site.check_votes()
+            assert f"{name} is {count * pause_seconds:,} s behind" in site.time.problem
+
+
+def test_a_pause_during_a_reboot_of_the_only_node_is_reported():
+    site = start_site(1)
+    site.shift_clocks("gateway", -20)
+    site.reboot_machine("node-0")
+    site.check_votes(-20, 20)
+    site.set_clock("gateway", 0)
     site.check_votes()
 
 
-def test_a_paused_virtual_machine_steps_to_the_time_of_the_nodes():
-    site = Site(3)
-    site.check_votes()
-    site.true_us += 25 * MICROSECONDS
-    site.machines["gateway"].monotonic_us -= 25 * MICROSECONDS
-    site.set_clock("gateway", -25)
-    site.check_votes()
-    assert site.time.step_count == 2
-
-
-@pytest.mark.parametrize(("error_seconds", "expected_error"), [(-1, -1), (DAY, 0)])
-def test_a_running_link_follows_only_a_small_step_of_all_clocks(error_seconds, expected_error):
-    site = Site(3)
-    site.check_votes()
+@pytest.mark.parametrize(("error_seconds", "expected"), [(-1, (-1, 0)), (DAY, (0, DAY))])
+def test_a_running_link_follows_only_a_small_step_of_all_clocks(error_seconds, expected):
+    site = start_site(3)
     for name in site.machines:
         site.set_clock(name, error_seconds)
-    site.check_votes(expected_error)
-    assert bool(site.time.problem) == (error_seconds != expected_error)
-    site.restart_machine("gateway", error_seconds)
+    site.check_votes(*expected)
+    assert bool(site.time.problem) == bool(expected[1])
+    site.restart_process("gateway")
     site.check_votes(error_seconds)
 
 
-def test_link_time_and_its_alarm_continue_while_nodes_are_unreachable():
+def test_a_corrected_pause_of_all_machines_is_reported():
+    site = start_site(3)
+    site.true_us += 600 * MICROSECONDS
+    for machine in site.machines.values():
+        machine.monotonic_us -= 600 * MICROSECONDS
+    site.check_votes(-600, 600)
+
+
+def test_link_time_and_its_alarm_continue_for_a_minute_without_any_reply():
     site = Site(3)
     site.set_clock("node-0", 30)
     site.check_votes()
@@ -201,142 +244,14 @@ def test_link_time_and_its_alarm_continue_while_nodes_are_unreachable():
         site.machines[name].is_reachable = False
         site.check_votes()
         assert "node-0" in site.time.problem
-
-
-@pytest.mark.parametrize("pause_seconds", [2, 20, 600])
-@pytest.mark.parametrize("name", ["gateway", "node-0"])
-@pytest.mark.parametrize("node_count", [1, 2, 3])
-def test_link_time_is_verified_after_pauses_of_one_machine(node_count, name, pause_seconds):
-    site = Site(node_count)
-    site.check_votes()
-    for _ in range(3):
-        site.shift_clocks(name, -pause_seconds)
-        site.check_votes()
-        assert site.true_us - site.time.verified_us < MICROSECONDS
-    assert f"{name} is {3 * pause_seconds:,} s behind" in site.time.problem
-
-
-@pytest.mark.parametrize(("name", "jump_seconds"), [("gateway", 1), ("node-0", 1), ("node-0", DAY)])
-def test_a_jump_that_may_be_a_pause_of_the_other_machine_is_not_verified(name, jump_seconds):
-    site = Site(1)
-    site.check_votes()
-    verified_us = site.time.verified_us
-    site.shift_clocks(name, jump_seconds)
-    site.run_votes()
-    assert site.time.verified_us == verified_us and site.time.problem
-    site.set_clock(name, 0)
+    assert site.run_votes(60)[-1] is None
+    site.cut_backhaul(is_reachable=True)
     site.check_votes()
 
 
-@pytest.mark.parametrize("stall_seconds", [1, 2])
-def test_link_time_continues_after_a_short_stall_with_a_paused_node(stall_seconds):
-    site = Site(1)
-    site.check_votes()
-    site.stall_machines("node-0", stall_seconds)
-    assert abs(site.measure_error()) < 0.1
-    site.check_votes()
-    assert site.time.problem == f"the clock of node-0 is {stall_seconds} s behind link time"
-
-
-def test_a_slew_of_the_only_node_in_an_outage_is_no_pause_of_the_gateway():
-    site = Site(1)
-    site.check_votes()
-    node = site.machines["node-0"]
-    node.is_reachable = False
-    site.run_votes(60)
-    node.monotonic_us += 5 * MICROSECONDS
-    site.set_clock("node-0", 5)
-    node.is_reachable = True
-    site.check_votes()
-
-
-@pytest.mark.xfail(strict=True, reason="it looks like a node that has booted with a wrong clock")
-def test_a_pause_during_a_restart_of_the_only_node_is_not_verified():
-    site = Site(1)
-    site.check_votes()
-    site.shift_clocks("gateway", -20)
-    site.restart_machine("node-0")
-    site.check_no_wrong_time()
-
-
-@pytest.mark.xfail(strict=True, reason="it looks like a jump of the stalled machine's clocks")
-@pytest.mark.parametrize("paused_name", ["gateway", "node-0"])
-def test_a_pause_while_the_only_other_machine_stalls_gives_no_wrong_time(paused_name):
-    site = Site(1)
-    site.check_votes()
-    site.stall_machines(paused_name, 20)
-    site.check_no_wrong_time()
-
-
-@pytest.mark.xfail(strict=True, reason="it looks like a short stall during a pause of the node")
-def test_a_short_jump_of_both_gateway_clocks_gives_no_wrong_time_with_one_node():
-    site = Site(1)
-    site.check_votes()
-    site.shift_clocks("gateway", 2)
-    site.check_no_wrong_time()
-
-
-class Subscriber:
-    """A sensor on a third machine, which measures link time after each vote."""
-
-    def __init__(self, site):
-        self.site, self.jump_us = site, 0
-        self.clock = RadioClock(random.Random(1), now_us=site.true_us)
-
-    def run_votes(self):
-        """Return the error in seconds of each time that the sensor has accepted."""
-        site, clock, errors = self.site, self.clock, []
-        for _ in range(5):
-            site.run_votes(1)
-            for true_us in range(clock.sent_us, site.true_us, MICROSECONDS):
-                clock.create_subscription(true_us + self.jump_us)
-            now_us, gateway_us = site.true_us + self.jump_us, site._read_monotonic()
-            nonce, link_us = (
-                clock.create_subscription(now_us).nonce,
-                site.time.read_time(gateway_us),
-            )
-            reply = TimeReply(nonce, link_us, site.time.verified_us, site.time.references)
-            clock.receive_reply(reply, now_us)
-            if report := clock.poll_report(now_us):
-                site.time.record_sensor_time(report.link_us, now_us=gateway_us)
-            if clock.offset_us is not None:
-                errors.append((clock.offset_us + self.jump_us) / MICROSECONDS)
-        return errors
-
-    def check_votes(self):
-        assert max(map(abs, self.run_votes())) < 0.2 and self.clock.is_verified
-
-
-@pytest.mark.parametrize("has_restart", [False, True])
-@pytest.mark.parametrize(
-    ("paused_name", "other_name"), [("gateway", "node-0"), ("node-0", "gateway")]
-)
-def test_a_sensor_reveals_a_pause_while_the_only_other_machine_stalls_or_restarts(
-    paused_name, other_name, has_restart
-):
-    sensor = Subscriber(site := Site(1))
-    sensor.check_votes()
-    site.stall_machines(paused_name, 20)
-    if has_restart:
-        site.restart_machine(other_name)
-    sensor.check_votes()
-    assert f"{paused_name} is 20 s behind" in site.time.problem
-
-
-def test_a_sensor_that_has_jumped_with_the_gateway_does_not_move_link_time():
-    sensor = Subscriber(site := Site(1))
-    sensor.check_votes()
-    site.shift_clocks("gateway", DAY)
-    sensor.jump_us = DAY * MICROSECONDS
-    sensor.check_votes()
-
-
-@pytest.mark.parametrize(("node_count", "error_seconds"), [(1, 0), (3, 20)])
-def test_a_sensor_needs_an_agreeing_system_clock_and_overrules_no_majority(
-    node_count, error_seconds
-):
-    site = Site(node_count)
-    site.check_votes()
+@pytest.mark.parametrize(("node_count", "error_seconds"), [(2, 0), (3, 20)])
+def test_a_sensor_overrules_no_majority(node_count, error_seconds):
+    site = start_site(node_count)
     site.set_clock("gateway", error_seconds)
     site.time.record_sensor_time(site.true_us + 20 * MICROSECONDS, now_us=site._read_monotonic())
     site.check_votes()
@@ -346,17 +261,102 @@ def test_slow_replies_set_no_time():
     assert Site(3).run_votes(reply_delay_us=2 * MICROSECONDS) == [None] * 3
 
 
-@pytest.mark.parametrize("node_count", [1, 2, 3, 5])
-def test_no_sequence_of_single_wrong_clocks_and_restarts_moves_link_time(node_count):
-    site = Site(node_count, seed=node_count)
-    errors = site.run_votes()
-    for _ in range(500):
-        for name in site.machines:
-            site.set_clock(name, 0)
-            site.machines[name].is_reachable = site.rng.random() < 0.85
-            if site.rng.random() < 0.2:
-                site.restart_machine(name)
-        site.set_clock(site.rng.choice([*site.machines]), site.rng.choice([*ERRORS, 0.4, -0.6]))
-        errors += site.run_votes(2)
-    served = [abs(error) for error in errors if error is not None]
-    assert max(served) < 0.35 and len(served) > len(errors) / 2
+def test_measured_drift_keeps_an_outage_of_72_hours_within_a_second():
+    site = Site(3, has_edge=True)
+    site.drift_ppm = 35
+    site.run_votes(2 * DAY // 50 + 9, interval_seconds=50)
+    site.cut_backhaul()
+    site.drift_ppm += 1.5
+    # Free-running system clocks do not count against it.
+    site.set_clock(EDGE, 7)
+    results = site.run_votes(3 * DAY // 50 - 9, interval_seconds=50)
+    assert all(abs(error) <= bound + 0.03 for error, bound in results)
+    assert 0.5 < results[-1][1] < 0.75
+    site.cut_backhaul(is_reachable=True)
+    site.check_votes()
+
+
+@pytest.mark.parametrize("error_seconds", [-3600, 0, 3600])
+@pytest.mark.parametrize("name", ["gateway", EDGE])
+def test_reboot_of_one_machine_in_an_outage_keeps_the_time(name, error_seconds):
+    site = start_outage()
+    site.reboot_machine(name, error_seconds, downtime_seconds=20)
+    site.check_votes(0, max(error_seconds, 0) if name == "gateway" else 0)
+
+
+def test_restart_of_both_processes_in_an_outage_keeps_the_time():
+    site = start_outage()
+    site.true_us += 600 * MICROSECONDS
+    for name in EDGE, "gateway":
+        site.restart_process(name)
+    site.check_votes()
+
+
+@pytest.mark.parametrize(
+    ("errors_seconds", "has_sensor", "expected_error"),
+    [
+        ((0, 0), False, 0),
+        ((DAY, 0), False, 0),
+        ((-20, DAY), False, -20),
+        ((-DAY, 0), False, -600),
+        ((-DAY, -DAY), True, 0),
+    ],
+)
+def test_power_cut_without_a_reference_gives_an_unknown_time_that_is_not_late(
+    errors_seconds, has_sensor, expected_error
+):
+    site = start_outage()
+    site.has_sensor = has_sensor
+    site.reboot_machine("gateway", errors_seconds[0], downtime_seconds=600)
+    site.reboot_machine(EDGE, errors_seconds[1])
+    site.check_votes(expected_error, UNKNOWN)
+    site.set_clock("gateway", 0)
+    site.cut_backhaul(is_reachable=True)
+    site.check_votes()
+
+
+@pytest.mark.parametrize(("error_seconds", "expected"), [(0, (0, 0)), (-DAY, (0, 0)), (9, (0, 9))])
+def test_power_cut_with_a_reference_gives_its_time(error_seconds, expected):
+    site = start_outage(has_reference=True)
+    site.reboot_machine("gateway", error_seconds, downtime_seconds=600)
+    site.reboot_machine(EDGE)
+    site.check_votes(*expected)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_reported_interval_contains_true_time_while_one_machine_has_a_fault(seed):
+    rng = random.Random(seed)
+    options = {"has_edge": rng.random() < 0.6, "has_reference": rng.random() < 0.3}
+    site = start_site(rng.choice([1, 2, 3, 5]), seed=seed, **options)
+    site.drift_ppm, served_count = rng.uniform(-100, 100), 0
+    for _ in range(60):
+        name, seconds = rng.choice([*site.machines]), rng.choice([2, 30, 500])
+        site.has_sensor = rng.random() < 0.5
+        site.cut_backhaul(is_reachable=rng.random() < 0.6)
+        site.run_votes(2)
+        match fault := rng.choice(["clock", "pause", "jump", "reboot", "restart", "power cut"]):
+            case "clock":
+                site.set_clock(name, rng.choice(ERRORS))
+            case "pause" | "jump":
+                site.shift_clocks(name, seconds if fault == "jump" else -seconds)
+            case "reboot":
+                site.reboot_machine(name, rng.choice([0, -seconds, *ERRORS]), seconds)
+            case "restart":
+                site.restart_process(name)
+            case "power cut":
+                error_seconds = 0 if site.has_reference else -seconds
+                site.reboot_machine("gateway", error_seconds, seconds)
+                if EDGE in site.machines:
+                    site.reboot_machine(EDGE, error_seconds)
+        verified_us = site.time.verified_us
+        for result in site.run_votes(3):
+            # Without any reply, a gateway cannot notice a fault of its own clocks.
+            if result and site.time.verified_us != verified_us:
+                error, bound = result
+                assert abs(error) <= bound + 0.15 and error < 0.15, (fault, name)
+                served_count += 1
+        for each in site.machines:
+            site.set_clock(each, 0)
+        site.cut_backhaul(is_reachable=True)
+        site.check_votes()
+    assert served_count > 60

@@ -90,7 +90,8 @@ def collect_backlogs(harness, config, flashes, is_rate_table_complete):
         for address, host in enumerate(hosts):
             for data in host.advance_time(now_us) + host.poll_subscription(now_us):
                 peer = (address,)
-                if reply := radio.receive_datagram(data, peer, now_us=now_us, verified_us=now_us):
+                if subscription := radio.receive_datagram(data, peer, now_us=now_us):
+                    reply = radio.encode_reply(subscription, now_us=now_us, verified_us=now_us)
                     downlinks.append((reply, peer))
         for data, (address,) in downlinks:
             hosts[address].receive_datagram(data, now_us=now_us)

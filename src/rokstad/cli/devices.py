@@ -192,8 +192,8 @@ def start_sensor(
     ] = False,
 ) -> None:
     """Run one sensor. It samples a pipe or terminal each second, or replays a regular file."""
-    from rokstad.devices.local_clock import LocalClock
     from rokstad.devices.sample_input import open_sample_input
+    from rokstad.machine_clocks import LocalClock
     from rokstad.node.logs import configure_logging
 
     # Sampling starts before the slow imports.
@@ -222,7 +222,7 @@ def start_sensor(
         drive_sensor(
             settings.provisioning,
             opened_flash,
-            sample_input,
+            sample_input.read_sample,
             address,
             clock=clock,
             start_us=start_us,

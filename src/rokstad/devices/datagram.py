@@ -6,22 +6,16 @@ import struct
 
 import msgspec
 
-from rokstad.gateway.reference_clocks import REFERENCES_BYTES
-
 # The first bytes of a datagram.
 MAGIC = b"RK"
-# The version of the envelope. It adds `TimeReport` and the references of `TimeReply`.
-VERSION = 3
-# Any other datagram is sent in this version, which forwarders and sensors of release 0.2.0 read.
+# The version of the envelope. It adds the last field of `Subscription` and of `TimeReply`.
+VERSION = 4
+# Any other datagram is sent in this version, which is all that a forwarder needs.
 _BASE_VERSION = 2
 # The limit of a UDP payload.
 MAX_DATAGRAM_BYTES = 65_507
 # A subscription that is not renewed ends after this long.
 SUBSCRIPTION_TIMEOUT_SECONDS = 30
-# The low bits of a nonce that requests clock references are random.
-RANDOM_NONCE_BITS = 48
-# Its other bits. A gateway of release 0.2.0 treats it as any nonce.
-REFERENCES_NONCE_PREFIX = int.from_bytes(b"\xd2\x4b", signed=True)
 
 # The magic, the version and the kind.
 _HEADER = struct.Struct(">2sBB")
@@ -33,11 +27,8 @@ class Subscription(msgspec.Struct, frozen=True):
     """Asks for the link's downlink packets, and for a `TimeReply` with the same `nonce`."""
 
     nonce: int
-
-    @property
-    def requests_references(self) -> bool:
-        """Whether the subscriber accepts a `TimeReply` with `references`."""
-        return self.nonce >> RANDOM_NONCE_BITS == REFERENCES_NONCE_PREFIX
+    # A sensor has samples up to this link time, or none if it is 0. It asks for `error_us`.
+    link_us: int | None = None
 
 
 class Uplink(msgspec.Struct, frozen=True):
@@ -55,25 +46,19 @@ class Downlink(msgspec.Struct, frozen=True):
 
 
 class TimeReply(msgspec.Struct, frozen=True):
-    """The current link time, and the link time at which the nodes last verified it."""
+    """The current link time, and the link time at which the last vote on it began."""
 
     nonce: int
     link_us: int
     verified_us: int
-    # The result of `encode_references`, or empty.
-    references: bytes = b""
+    # Link time is within this of true time.
+    error_us: int | None = None
 
 
-class TimeReport(msgspec.Struct, frozen=True):
-    """A sensor's continuation of link time, sent after a reply that was certainly earlier."""
-
-    link_us: int
-
-
-Datagram = Subscription | Uplink | Downlink | TimeReply | TimeReport
+Datagram = Subscription | Uplink | Downlink | TimeReply
 
 # The type of each kind.
-_TYPES: tuple[type[Datagram], ...] = (Subscription, Uplink, Downlink, TimeReply, TimeReport)
+_TYPES: tuple[type[Datagram], ...] = (Subscription, Uplink, Downlink, TimeReply)
 
 
 def derive_datagram_key(beacon_key: bytes) -> bytes:
@@ -86,6 +71,7 @@ def encode_datagram(datagram: Datagram, key: bytes) -> bytes:
     body = _HEADER.pack(MAGIC, _get_version(datagram), _TYPES.index(type(datagram))) + b"".join(
         field if isinstance(field, bytes) else struct.pack(">q", field)
         for field in msgspec.structs.astuple(datagram)
+        if field is not None
     )
     return body + _compute_mac(body, key)
 
@@ -101,17 +87,17 @@ def decode_datagram(data: bytes, key: bytes) -> Datagram | None:
     datagram_type, content = _TYPES[kind], body[_HEADER.size :]
     if datagram_type in (Uplink, Downlink):
         layout = struct.Struct(f">q{max(1, len(content) - 8)}s")
-    elif datagram_type is TimeReply:
-        layout = struct.Struct(f">3q{REFERENCES_BYTES if len(content) > REFERENCES_BYTES else 0}s")
     else:
-        layout = struct.Struct(">q")
+        field_count = len(datagram_type.__struct_fields__) - (version != VERSION)
+        layout = struct.Struct(f">{field_count}q")
     datagram = datagram_type(*layout.unpack(content)) if len(content) == layout.size else None
     return datagram if datagram and version == _get_version(datagram) else None
 
 
 def _get_version(datagram: Datagram) -> int:
-    has_references = isinstance(datagram, TimeReply) and datagram.references
-    return VERSION if has_references or isinstance(datagram, TimeReport) else _BASE_VERSION
+    is_extended = isinstance(datagram, Subscription | TimeReply)
+    has_last_field = msgspec.structs.astuple(datagram)[-1] is not None
+    return VERSION if is_extended and has_last_field else _BASE_VERSION
 
 
 def _compute_mac(body: bytes, key: bytes) -> bytes:

@@ -11,11 +11,9 @@ from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
 from rokstad.codec.quantizer import ERROR_BOUND
+from rokstad.devices.clock_mark import read_clock_mark, write_clock_mark
 from rokstad.devices.flash_migration import SQLITE_MAGIC, copy_version_1_samples
-from rokstad.devices.slew_mark import read_slew_mark, save_slew_mark
-from rokstad.devices.unverified_samples import read_clock_mark, write_clock_mark
 from rokstad.errors import InvalidInputError, RokstadError
-from rokstad.machine_clocks import derive_clock_id
 from rokstad.protocol.streams import NONCE_BITS
 from rokstad.sensor.flash import (
     Flash,
@@ -144,9 +142,8 @@ def _build_image(flash: Flash, installation: Installation) -> bytes:
     fields = _hash_text(description), _hash_text(sensor_id), error_bound, description.encode()
     label = MemoryDevice()
     _open_label(label).append_record(_LABEL_RECORD.pack(_MAGIC, FORMAT_VERSION, *fields))
-    write_clock_mark(label, read_clock_mark(flash.device))
-    if clock_state := read_slew_mark(flash.device, derive_clock_id()):
-        save_slew_mark(label, derive_clock_id(), clock_state)
+    if mark := read_clock_mark(flash.device):
+        write_clock_mark(label, mark)
     return b"".join(
         (flash.device if sector else label).read_bytes(sector, 0, SECTOR_BYTES)
         for sector in range(count_sectors(flash.capacity))

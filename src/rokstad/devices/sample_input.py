@@ -8,14 +8,24 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 import structlog
 
 from rokstad.errors import InvalidInputError
 
-# Takes the monotonic time of a sample, and the time up to which input counts for it. Returns its
-# value, NaN if it has none, or None after the last sample.
-ReadSample = Callable[[int, int], float | None]
+
+class Sample(NamedTuple):
+    """`value`, or NaN for "no reading", was measured between these offsets from the sample time."""
+
+    value: float
+    min_offset_us: int = 0
+    max_offset_us: int = 0
+
+
+# Takes the local time of a sample, and the time by which its input must have arrived. Returns None
+# after the last sample.
+ReadSample = Callable[[int, int], Sample | None]
 
 # A longer line is an error.
 MAX_LINE_BYTES = 1024
@@ -64,17 +74,12 @@ class RecordedInput:
     def __init__(self, descriptor: int) -> None:
         self._reader = _LineReader(descriptor)
         self._lines: deque[bytes] = deque()
-        # A recorded line arrives when it is read.
-        self.arrival_us = math.inf
 
-    def read_sample(self, _sample_us: int, _until_us: int) -> float | None:
+    def read_sample(self, _sample_us: int, _until_us: int) -> Sample | None:
         """Implements `ReadSample`."""
         if not self._lines:
             self._lines += self._reader.read_lines()
-        return _parse_line(self._lines.popleft()) if self._lines else None
-
-    def poll_lines(self) -> None:
-        """Do nothing, since `read_sample` reads each line."""
+        return Sample(_parse_line(self._lines.popleft())) if self._lines else None
 
 
 class LiveInput:
@@ -89,27 +94,25 @@ class LiveInput:
         self._reader, self._read_clock_us = _LineReader(descriptor), read_clock_us
         self._refuses_recordings = refuses_recordings
         self._lock = threading.RLock()
-        # The newest line of each poll, with the time of the poll before.
-        self._arrivals: deque[tuple[float, bytes]] = deque()
+        # The newest line of each poll, after the times between which it arrived.
+        self._arrivals: deque[tuple[int, int, bytes]] = deque()
         self._poll_us = self._first_line_us = self._last_line_us = -math.inf
         self._line_count = self._kept_count = 0
         self._error: Exception | None = None
-        # The earliest time at which the last sample's line may have arrived.
-        self.arrival_us = math.inf
 
-    def read_sample(self, sample_us: int, until_us: int) -> float | None:
+    def read_sample(self, sample_us: int, until_us: int) -> Sample | None:
         """Implements `ReadSample`."""
         with self._lock:
             self.poll_lines()
             if self._error:
                 raise self._error
             due = []
-            while self._arrivals and self._arrivals[0][0] <= until_us:
+            while self._arrivals and self._arrivals[0][1] <= until_us:
                 due.append(self._arrivals.popleft())
             if not due:
-                return math.nan if self._reader.is_open or self._arrivals else None
-        self.arrival_us, line = min(due, key=lambda arrival: abs(arrival[0] - sample_us))
-        return _parse_line(line)
+                return Sample(math.nan) if self._reader.is_open or self._arrivals else None
+        earliest_us, latest_us, line = min(due, key=lambda arrival: abs(arrival[0] - sample_us))
+        return Sample(_parse_line(line), earliest_us - sample_us, latest_us - sample_us)
 
     def poll_lines(self) -> bool:
         """Note the arrival of the waiting lines. Return whether more can follow."""
@@ -124,14 +127,15 @@ class LiveInput:
     def _collect_lines(self) -> None:
         previous_us, self._poll_us = self._poll_us, self._read_clock_us()
         lines = self._reader.read_lines()
-        is_timely = self._read_clock_us() - previous_us <= _MAX_POLL_INTERVAL_US
+        read_us = self._read_clock_us()
+        is_timely = read_us - previous_us <= _MAX_POLL_INTERVAL_US
         is_live = self._last_line_us - self._first_line_us > _MAX_RECORDING_DELAY_US
         if lines:
             if not self._line_count:
                 self._first_line_us = self._poll_us
             self._line_count, self._last_line_us = self._line_count + len(lines), self._poll_us
             if is_timely:
-                self._arrivals.append((previous_us, lines[-1]))
+                self._arrivals.append((int(previous_us), read_us, lines[-1]))
                 self._kept_count += 1
             else:
                 _logger.warning("skipped input lines of unknown age", line_count=len(lines))

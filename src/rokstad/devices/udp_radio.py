@@ -1,7 +1,6 @@
 """The radio side of a gateway, without I/O. `now_us` is link time."""
 
 from collections import Counter
-from collections.abc import Callable
 from typing import Any
 
 from rokstad.devices.datagram import (
@@ -9,7 +8,6 @@ from rokstad.devices.datagram import (
     Downlink,
     Subscription,
     TimeReply,
-    TimeReport,
     Uplink,
     decode_datagram,
     encode_datagram,
@@ -39,13 +37,12 @@ class UdpRadio:
         *,
         now_us: int,
         duty_cycle: DutyCycle | None = None,
-        record_sensor_time: Callable[[int], None] = lambda _: None,
     ) -> None:
         self.counters: Counter[str] = Counter()
         # Packets that started before this second have been drained.
         self.second = now_us // MICROSECONDS
         self._budget, self._airtime = budget, Airtime(budget)
-        self._key, self._record_sensor_time = datagram_key, record_sensor_time
+        self._key = datagram_key
         self._duty_cycle = duty_cycle or DutyCycle(budget.downlink_duty_cycle)
         self._expiry_seconds: dict[SocketAddress, int] = {}
         self._packets: set[Packet] = set()
@@ -66,34 +63,33 @@ class UdpRadio:
         self._expiry_seconds = dict.fromkeys(self._expiry_seconds, expiry_second)
 
     def receive_datagram(
-        self,
-        data: bytes,
-        address: SocketAddress,
-        *,
-        now_us: int,
-        verified_us: int,
-        references: bytes = b"",
-    ) -> bytes | None:
-        """Accept or drop one datagram, and count the outcome. Return the reply, if it has one.
+        self, data: bytes, address: SocketAddress, *, now_us: int | None
+    ) -> Subscription | None:
+        """Accept or drop one datagram, and count the outcome. Return it if it is a subscription.
 
-        `verified_us` is when the nodes last verified link time, and `references` are of that vote.
+        Without link time, only subscriptions are accepted.
         """
         datagram = decode_datagram(data, self._key)
         if isinstance(datagram, Uplink):
             self.counters[self._add_packet(Packet(datagram.time_us, datagram.payload), now_us)] += 1
-        elif isinstance(datagram, TimeReport):
-            self.counters["time_reports"] += 1
-            self._record_sensor_time(datagram.link_us)
         elif not isinstance(datagram, Subscription):
             self.counters["invalid_datagrams"] += 1
+        elif now_us is None:
+            return datagram
         elif address in self._expiry_seconds or self.subscriber_count < MAX_SUBSCRIBERS:
             self._expiry_seconds[address] = now_us // MICROSECONDS + SUBSCRIPTION_TIMEOUT_SECONDS
-            references = references if datagram.requests_references else b""
-            reply = TimeReply(datagram.nonce, now_us, verified_us, references)
-            return encode_datagram(reply, self._key)
+            return datagram
         else:
             self.counters["refused_subscriptions"] += 1
         return None
+
+    def encode_reply(
+        self, subscription: Subscription, *, now_us: int, verified_us: int, error_us: int = 0
+    ) -> bytes:
+        """Return the `TimeReply` to `subscription`."""
+        has_error = subscription.link_us is not None
+        reply = TimeReply(subscription.nonce, now_us, verified_us, error_us if has_error else None)
+        return encode_datagram(reply, self._key)
 
     def drain_arrivals(self, second: int) -> list[Packet]:
         """Return the packets that started before `second`, each with the time of its end."""
@@ -123,11 +119,11 @@ class UdpRadio:
         data = encode_datagram(Downlink(beacon.time_us, beacon.payload), self._key)
         return [(data, address) for address in self._expiry_seconds]
 
-    def _add_packet(self, packet: Packet, now_us: int) -> str:
+    def _add_packet(self, packet: Packet, now_us: int | None) -> str:
         """Return the name of the counter for the outcome."""
         second = packet.time_us // MICROSECONDS
         size = len(packet.payload) + self._budget.packet_overhead_bytes
-        if second < self.second or packet.time_us > now_us + _MAX_EARLY_US:
+        if now_us is None or second < self.second or packet.time_us > now_us + _MAX_EARLY_US:
             return "mistimed_packets"
         if packet in self._packets:
             return "duplicate_packets"

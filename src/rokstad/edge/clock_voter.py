@@ -1,12 +1,11 @@
 """An edge collector's part in the vote on link time, for a gateway that reaches no node."""
 
 import ctypes
-import secrets
 import sys
+from collections.abc import Collection
 
-from rokstad.errors import UnavailableError
-from rokstad.gateway.link_time import ClockQuery, ClockReport, RawTime
-from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_raw_us, read_system_us
+from rokstad.gateway.clock_messages import ClockQuery, ClockReport, EstablishedTimes
+from rokstad.machine_clocks import read_monotonic_us, read_system_us
 
 # The result of adjtimex(2) for a clock that is not synchronized.
 _TIME_ERROR = 5
@@ -26,17 +25,20 @@ def has_time_reference() -> bool:
 
 
 class EdgeClockVoter:
-    """Votes only with a reference: two free-running clocks at a dam can agree and be wrong."""
+    """Verifies link time only with a reference: free-running clocks can agree and be wrong."""
 
-    def __init__(self, *, trusts_clock: bool) -> None:
-        self._trusts_clock, self._incarnation = trusts_clock, secrets.randbits(63)
+    def __init__(self, links: Collection[str], *, trusts_clock: bool) -> None:
+        self._links, self._trusts_clock = links, trusts_clock
+        self._established = EstablishedTimes()
 
     @property
     def can_vote(self) -> bool:
         return self._trusts_clock or has_time_reference()
 
-    async def answer_query(self, _query: ClockQuery) -> ClockReport:
-        if not self.can_vote:
-            raise UnavailableError("its clock has no reference")
-        raw = RawTime(derive_clock_id("edge"), read_raw_us())
-        return ClockReport(self._incarnation, read_monotonic_us(), read_system_us(), None, 0, raw)
+    async def answer_query(self, query: ClockQuery) -> ClockReport:
+        now_us = read_monotonic_us()
+        if query.link in self._links:
+            self._established.record_query(query, now_us)
+        return self._established.create_report(
+            query.link, now_us, read_system_us(), has_reference=self.can_vote
+        )

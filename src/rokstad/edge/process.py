@@ -61,7 +61,7 @@ class EdgeProcess:
         if url := options.webhook_url:
             self._channel = WebhookChannel(name="edge", url=url, secret=options.webhook_secret)
         self._credentials = Credentials(options.path.parent / PeerKind.EDGE)
-        self._voter = EdgeClockVoter(trusts_clock=options.trusts_clock)
+        self._voter = EdgeClockVoter(self._settings.link_keys, trusts_clock=options.trusts_clock)
 
     async def run(self) -> None:
         """Work until cancelled."""

@@ -50,6 +50,8 @@ class Gateway:
         reports_commits: bool,
         send_to_edge: Callable[[EdgeRequest], None] | None = None,
     ) -> None:
+        # The class of link time's error. The driver may set it before the first tick.
+        self.time_error = 0
         self._link = link
         self._name = name
         self._budget = budget
@@ -278,6 +280,7 @@ class Gateway:
             gateway_name=self._name,
             recent_packet_count=sum(self._packet_counts),
             open_grants=self._open_grants,
+            time_error=self.time_error,
         )
         if self._send_to_edge and self.uses_edge:
             self._send_to_edge(EdgeTicks(self._edge.token, batch))

@@ -1,76 +1,52 @@
-"""A real gateway's link time, from a vote of the nodes' clocks. It performs no I/O.
+"""A real gateway's link time and the bound on its error. It performs no I/O.
 
-Link time is the gateway's monotonic clock plus an offset. Each node reports its system clock and
-its *established* time: the link time last verified, continued on the node's monotonic clock.
-All `now_us` are monotonic. `docs/time.md` states the rules.
+A majority of system clocks verifies link time. Without one, link time is the earliest time that a
+credible clock shows, and its error covers all the others. A time that is too early can step
+forward later, but one that is too late takes seconds that the sensors will need.
+All `now_us` are of the gateway's local clock. `docs/time.md` has the reasons.
 """
 
-from collections import deque
-from collections.abc import Collection, Mapping, Sequence
-from typing import Annotated, NamedTuple
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 import msgspec
 
-from rokstad.gateway.offsets import Offset, compute_median_offset, measure_offset
-from rokstad.gateway.reference_clocks import ClockReference, encode_references
-from rokstad.gateway.stalls import StallCounter, compute_max_slew
+from rokstad.gateway.anchors import Anchor, create_anchor
+from rokstad.gateway.clock_messages import MAX_PROBLEM_LENGTH, ClockQuery, ClockReport
+from rokstad.gateway.offsets import (
+    UNKNOWN_ERROR_US,
+    Offset,
+    compute_median_offset,
+    create_offset,
+    measure_offset,
+)
 from rokstad.protocol.link import MICROSECONDS
 
-# A slower reply bounds a node's clock too loosely, and is ignored.
+# A slower reply bounds a clock too loosely, and is ignored.
 MAX_ROUND_TRIP_US = MICROSECONDS
-# The fewest nodes that can outvote one wrong clock.
-_MIN_VOTERS = 3
+# The interval at which the driver calls `read_time`.
+POLL_INTERVAL_SECONDS = 0.2
+# The names of the machines that are not nodes. No node's name contains a space.
+EDGE, _GATEWAY = "the edge collector", "the gateway"
 # Two clocks agree unless they certainly differ by more than this.
 _TOLERANCE_US = 500_000
 # A running link follows a step of all system clocks up to this size, such as a leap second.
 _MAX_FOLLOWED_STEP_US = 5 * MICROSECONDS
-# After a longer interval between two reads, the clock may have jumped.
-_MAX_READ_INTERVAL_US = 3 * MICROSECONDS
-# The limit of the sensors' times that count in one vote. The oldest is dropped first.
-_MAX_SENSOR_TIMES = 64
-# The name of the gateway's own system clock. No node's name contains a space.
-_GATEWAY = "the gateway"
-# The limit of an alarm message.
-MAX_PROBLEM_LENGTH = 500
-
-_Time = Annotated[int, msgspec.Meta(ge=-(1 << 60), le=1 << 60)]
-
-
-class ClockQuery(msgspec.Struct, frozen=True):
-    """Asks a node for its clocks, and reports the outcome of the previous vote."""
-
-    link: str
-    # Verified link time minus each node's monotonic time, by the node's incarnation.
-    offsets_us: dict[int, _Time]
-    # The disagreement as one line for operators, empty if there is none, or None if unknown.
-    problem: Annotated[str, msgspec.Meta(max_length=MAX_PROBLEM_LENGTH)] | None
-    gateway_name: Annotated[str, msgspec.Meta(max_length=100)] = ""
-
-
-class RawTime(msgspec.Struct, frozen=True):
-    """A read of a machine's oscillator. A `clock_id` of 0 means that there is none."""
-
-    clock_id: Annotated[int, msgspec.Meta(ge=0)]
-    time_us: _Time
-
-
-_NO_RAW_TIME = RawTime(0, 0)
-
-
-class ClockReport(msgspec.Struct, frozen=True):
-    """A node's clocks at one instant. `incarnation` is random for each start of the node."""
-
-    incarnation: int
-    monotonic_us: _Time
-    system_us: _Time
-    established_us: _Time | None
-    # The node's `StallCounter.total_us`.
-    stall_us: _Time = 0
-    raw: RawTime = _NO_RAW_TIME
+# What an interval between two reads has beyond this may be a jump of the clock.
+_MAX_POLL_INTERVAL_US = 300_000
+# After a longer interval, link time awaits a vote.
+_MAX_STALL_US = 3 * MICROSECONDS
+# A sensor's time can be this far ahead, after a jump that was too short to skip a sample.
+_SENSOR_ERROR_US = 2 * MICROSECONDS
+# Without any reply for this long, no collector is in reach. Sensors then get no time, and so keep
+# their samples for a verified one.
+_MAX_ISOLATION_US = 60 * MICROSECONDS
+# Stands for no lower bound on link time.
+_NO_TIME = -(1 << 62)
 
 
 class ClockSample(NamedTuple):
-    """A report, and the gateway's monotonic times before the query and after the reply."""
+    """A report, and the gateway's local times before the query and after the reply."""
 
     report: ClockReport
     sent_us: int
@@ -81,34 +57,52 @@ class ClockSample(NamedTuple):
         return measure_offset(remote_us, self.sent_us, self.received_us)
 
 
-def select_voters(replicas: Sequence[str], nodes: Collection[str]) -> list[str]:
-    """Return the link's `replicas`, with further `nodes` if they are fewer than three."""
-    return list(dict.fromkeys((*replicas, *sorted(nodes))))[: max(len(replicas), _MIN_VOTERS)]
+class SavedTime(msgspec.Struct, frozen=True):
+    """The state for the next process. Only `min_link_us` outlasts the local clock `clock_id`."""
+
+    clock_id: int
+    anchor: Anchor
+    error_us: int
+    min_link_us: int
+
+
+class _Witness(NamedTuple):
+    """Unless a clock has a fault, true time is within `error_us` of the one that it shows."""
+
+    offset: Offset
+    error_us: int
 
 
 class LinkTime:
-    """The time of one link. The clocks of one machine alone never set or step it."""
+    """The time of one link."""
 
-    def __init__(self, link: str, *, now_us: int, gateway_name: str = "") -> None:
-        # The link time at which the newest successful vote began.
+    def __init__(
+        self,
+        link: str,
+        *,
+        now_us: int,
+        gateway_name: str = "",
+        clock_id: int = 0,
+        saved: SavedTime | None = None,
+    ) -> None:
+        # The link time at which the newest counted vote began.
         self.verified_us = 0
-        # The encoded `ClockReference`s of that vote.
-        self.references = encode_references([])
         # How often link time was set or stepped.
         self.step_count = 0
         self.problem: str | None = None
-        self._link, self._gateway_name = link, gateway_name
-        self._offset_us: int | None = None
-        # Whether a vote has verified the offset since `_continuous_since_us`.
+        self._link, self._gateway_name, self._clock_id = link, gateway_name, clock_id
+        self._anchor = saved.anchor if saved and saved.clock_id == clock_id else None
+        # An anchor of an earlier boot still has the oscillator's drift.
+        self._saved_anchor = saved and saved.anchor
+        self._anchor_error_us = saved.error_us if saved else 0
+        # The last link time plus the time that has certainly elapsed since.
+        self._min_link_us = saved.min_link_us if saved else _NO_TIME
+        # The greatest offset that a sensor has reported since the last vote.
+        self._sensor_offset_us = _NO_TIME
+        # Whether a vote was counted since `_continuous_since_us`.
         self._is_running = False
-        self._continuous_since_us = now_us
-        self._stalls = StallCounter(now_us=now_us)
-        # The stall totals at the last successful vote: the gateway's, and by node incarnation.
-        self._verified_stall_us = 0
-        self._node_stalls_us: dict[int, int] = {}
-        self._node_offsets_us: dict[int, int] = {}
-        # The times that sensors have reported since the last vote.
-        self._sensor_offsets: deque[Offset] = deque(maxlen=_MAX_SENSOR_TIMES)
+        self._read_us = self._continuous_since_us = self._vote_us = now_us
+        self._peer_offsets_us: dict[int, int] = {}
         # Each system clock minus link time, as last measured.
         self._errors_us: dict[str, int] = {}
 
@@ -117,148 +111,198 @@ class LinkTime:
 
         A pause of the machine is invisible to it, so times after `verified_us` may be early.
         """
-        if not 0 <= self._stalls.record_read(now_us) <= _MAX_READ_INTERVAL_US:
+        interval_us, self._read_us = now_us - self._read_us, now_us
+        self._min_link_us += max(0, min(interval_us, _MAX_POLL_INTERVAL_US))
+        if not 0 <= interval_us <= _MAX_STALL_US:
             self._is_running, self._continuous_since_us = False, now_us
-            self._sensor_offsets.clear()
-        if self._offset_us is None or not self._is_running:
+            self._sensor_offset_us = _NO_TIME
+        if not (self._anchor and self._is_running) or now_us - self._vote_us > _MAX_ISOLATION_US:
             return None
-        return now_us + self._offset_us
+        return now_us + self._anchor.predict_offset(now_us)
+
+    def compute_error(self) -> int:
+        """Return the bound on link time's error at the last vote: 0 if that has verified it."""
+        if self._anchor is None:
+            return UNKNOWN_ERROR_US
+        drift_us = self._anchor.bound_drift(self._vote_us - self._anchor.local_us)
+        return min(self._anchor_error_us + drift_us, UNKNOWN_ERROR_US)
 
     def record_sensor_time(self, link_us: int, *, now_us: int) -> None:
-        """Note a sensor's continuation of link time, which no jump of its clock has advanced."""
-        self._sensor_offsets.append(measure_offset(link_us, now_us, now_us))
+        """Note that a sensor has samples up to `link_us`."""
+        self._sensor_offset_us = max(self._sensor_offset_us, link_us - now_us)
 
     def is_behind(self, sample: ClockSample) -> bool:
-        """Return whether a voter's established time is later, as after a pause of the gateway."""
-        if self._offset_us is None or sample.report.established_us is None:
+        """Return whether an established time is later, as after a pause of the gateway."""
+        if self._anchor is None or sample.report.established_us is None:
             return False
-        established = sample.measure_clock(sample.report.established_us)
-        return established.low_us - self._offset_us > _TOLERANCE_US
+        lead_us = sample.measure_clock(sample.report.established_us).low_us
+        lead_us -= self._anchor.predict_offset(sample.received_us)
+        return lead_us > _TOLERANCE_US + self._anchor_error_us
 
     def create_query(self) -> ClockQuery:
         """Return the query of the next vote."""
-        return ClockQuery(self._link, self._node_offsets_us, self.problem, self._gateway_name)
+        error_us = self.compute_error()
+        return ClockQuery(
+            self._link, self._peer_offsets_us, self.problem, self._gateway_name, error_us
+        )
+
+    def export_state(self) -> SavedTime | None:
+        """Return what the next process continues from, once there is a link time."""
+        if self._anchor is None:
+            return None
+        return SavedTime(self._clock_id, self._anchor, self._anchor_error_us, self._min_link_us)
 
     def count_votes(
         self,
         replies: Mapping[str, ClockSample | None],
+        voters: Collection[str],
         *,
         system_us: int,
         now_us: int,
-        raw: RawTime = _NO_RAW_TIME,
+        is_outage: bool = False,
     ) -> None:
-        """Apply each voter's reply. `system_us` and `raw` are the gateway's clocks at `now_us`."""
+        """Apply the `replies` of the nodes and of `EDGE`. `system_us` is read at `now_us`.
+
+        Without replies from half of the `voters`, the vote counts only if `is_outage`.
+        """
         self.read_time(now_us)
         samples = {
-            node: sample
-            for node, sample in replies.items()
+            name: sample
+            for name, sample in replies.items()
             if sample
             and self._continuous_since_us <= sample.sent_us <= sample.received_us <= now_us
             and sample.received_us - sample.sent_us <= MAX_ROUND_TRIP_US
         }
-        if 2 * len(samples) < len(replies):
+        has_quorum = 2 * len(samples.keys() & voters) >= max(len(voters), 1)
+        if not has_quorum and not (is_outage and samples):
             return
-        clocks = {node: each.measure_clock(each.report.system_us) for node, each in samples.items()}
-        clocks[_GATEWAY] = measure_offset(system_us, now_us, now_us)
-        established = {
-            node: each.measure_clock(each.report.established_us)
-            for node, each in samples.items()
-            if each.report.established_us is not None
-        }
-        stalls_us = {
-            node: each.report.stall_us - self._node_stalls_us.get(each.report.incarnation, 0)
-            for node, each in samples.items()
-        }
-        reference = self._choose_reference(clocks, established, stalls_us, len(replies), now_us)
-        self._sensor_offsets.clear()
-        if reference:
-            self._adopt_reference(reference, samples.values(), raw, now_us)
-        self.problem = self._describe_problem(clocks, replies)[:MAX_PROBLEM_LENGTH]
+        if not has_quorum and EDGE in samples:
+            voters, has_quorum = [EDGE], samples[EDGE].report.has_reference
+        clocks = {_GATEWAY: create_offset(system_us - now_us)}
+        continued = {}
+        for name, sample in samples.items():
+            if name in voters:
+                clocks[name] = sample.measure_clock(sample.report.system_us)
+            if (established_us := sample.report.established_us) is not None:
+                offset = sample.measure_clock(established_us)
+                continued[name] = _Witness(offset, sample.report.error_us)
+        self._vote_us = now_us
+        if self._anchor:
+            offset = create_offset(self._anchor.predict_offset(now_us))
+            continued[_GATEWAY] = _Witness(offset, self.compute_error())
+        if has_quorum and (majority := _find_majority(clocks, len(voters))):
+            self._follow_majority(majority, continued, len(clocks) - 1)
+            self._complete_vote(samples.values())
+        elif witnesses := self._select_witnesses(clocks, continued, has_quorum=has_quorum):
+            is_disputed = self._cover_witnesses(witnesses, clocks if has_quorum else {})
+            # The other machines keep their own times while one disagrees.
+            self._complete_vote(samples.values(), is_shared=not is_disputed)
+        self._sensor_offset_us = _NO_TIME
+        if has_quorum or not self._is_running:
+            self.problem = self._describe_problem(clocks, voters)[:MAX_PROBLEM_LENGTH]
 
-    def _choose_reference(
-        self,
-        clocks: Mapping[str, Offset],
-        established: Mapping[str, Offset],
-        stalls_us: Mapping[str, int],
-        voter_count: int,
-        now_us: int,
-    ) -> Offset | None:
-        """Return the verified bounds of link time's offset, if there are any."""
-        majority = _find_majority(clocks, voter_count)
-        if self._offset_us is not None:
-            current = Offset(self._offset_us, self._offset_us)
-            if majority and majority.compute_distance(current) <= _MAX_FOLLOWED_STEP_US:
-                return majority
-            if not majority:
-                # Link time has paused if a system clock agrees with a sensor's later time.
-                for sensor in self._sensor_offsets:
-                    agreeing = _select_agreeing(clocks, sensor)
-                    if agreeing and sensor.low_us - self._offset_us > _TOLERANCE_US:
-                        return compute_median_offset(agreeing.values())
-            supporters = {
-                *_select_agreeing(clocks, current),
-                *_select_agreeing(established, current),
-            }
-            is_unopposed = _GATEWAY in supporters and not established and not majority
-            if is_unopposed or 2 * len(supporters - {_GATEWAY}) >= len(clocks) - 1:
-                return current
-        if majority:
-            return majority
-        candidates = _select_largest_group(established)
-        if 2 * len(candidates) <= len(established):
-            return None
-        reference = compute_median_offset(candidates.values())
-        if self._offset_us is not None:
-            # A clock can pause unnoticed, but a forward jump shows as a stall. So of two
-            # continuations of one verified time, the later is right unless its stalls and its
-            # rate error can explain the difference.
-            current = Offset(self._offset_us, self._offset_us)
-            slew_us = compute_max_slew(abs(now_us + self._offset_us - self.verified_us))
-            excess_us = reference.compute_distance(current) - _TOLERANCE_US - slew_us
-            if reference.low_us > self._offset_us:
-                later, stall_us = reference, min(stalls_us[node] for node in candidates)
-            else:
-                later, stall_us = current, self._stalls.total_us - self._verified_stall_us
-            if excess_us > stall_us and _select_agreeing(clocks, later):
-                return later
-        if self._is_running:
-            return None
-        return reference if _select_agreeing(clocks, reference) else None
-
-    def _adopt_reference(
-        self, reference: Offset, samples: Collection[ClockSample], raw: RawTime, now_us: int
+    def _follow_majority(
+        self, majority: Offset, continued: Mapping[str, _Witness], reply_count: int
     ) -> None:
-        previous_us = self._offset_us
-        offset_us = None if previous_us is None else reference.clamp_estimate(previous_us)
-        if previous_us is None or offset_us is None or abs(offset_us - previous_us) > _TOLERANCE_US:
-            offset_us = reference.midpoint_us
+        if self.step_count and (own := continued[_GATEWAY]).error_us < UNKNOWN_ERROR_US:
+            offsets = {name: each.offset for name, each in continued.items() if name != EDGE}
+            is_supported = 2 * (len(_select_agreeing(offsets, own.offset)) - 1) >= reply_count
+            if is_supported and majority.compute_distance(own.offset) > _MAX_FOLLOWED_STEP_US:
+                # Either all system clocks have become wrong, or all machines have paused.
+                self._anchor_error_us = majority.compute_error(own.offset.low_us)
+                return
+        self._set_anchor(majority, 0)
+
+    def _select_witnesses(
+        self, clocks: Mapping[str, Offset], continued: Mapping[str, _Witness], *, has_quorum: bool
+    ) -> list[_Witness]:
+        """Return the clocks of which one is right, or none if the gateway must wait."""
+        floor_us = self._min_link_us - self._vote_us
+        credible_us = max(floor_us, self._sensor_offset_us - _SENSOR_ERROR_US) - _TOLERANCE_US
+        credible = {name: each for name, each in clocks.items() if each.high_us >= credible_us}
+        witnesses = {
+            name: each for name, each in continued.items() if each.offset.high_us >= credible_us
+        }
+        if len(witnesses) > 1:
+            return list(witnesses.values())
+        for name, witness in witnesses.items():
+            # One continuation needs another machine's system clock, unless those all run freely.
+            agreeing = _select_agreeing(credible, witness.offset)
+            if agreeing.keys() - {name} or (
+                name == _GATEWAY and self._is_running and not has_quorum
+            ):
+                return [witness]
+            return [witness, *(_Witness(credible[each], 0) for each in credible.keys() - agreeing)]
+        floor_us = max(floor_us, self._sensor_offset_us)
+        has_floor = floor_us > _NO_TIME // 2
+        if not (self.step_count or (EDGE in clocks and has_floor)):
+            # Waiting costs nothing but delay, and the sensors' samples then get exact times.
+            is_unanimous = len(_select_largest_group(credible)) == len(credible) > 0
+            if not (is_unanimous and (has_quorum or EDGE in clocks)):
+                return []
+        if has_quorum and credible:
+            return [_Witness(each, 0) for each in credible.values()]
+        # A machine without a battery restarts at the time of its power cut, so nothing is certain.
+        earliest_us = min(each.midpoint_us for each in clocks.values())
+        return [_Witness(create_offset(max(floor_us, earliest_us)), UNKNOWN_ERROR_US)]
+
+    def _cover_witnesses(
+        self, witnesses: Collection[_Witness], clocks: Mapping[str, Offset]
+    ) -> bool:
+        """Take the earliest time, verified by any of `clocks`. Return whether one is later."""
+        earliest = min(each.offset for each in witnesses)
+        errors_us, dissent_us = [], 0
+        for offset, error_us in witnesses:
+            if offset.compute_distance(earliest) <= _TOLERANCE_US:
+                errors_us.append(error_us)
+            else:
+                dissent_us = max(dissent_us, offset.high_us - earliest.low_us + error_us)
+        # An agreeing continuation can stem from the gateway's own, so only a majority ends a doubt.
+        is_near = self._is_near(earliest)
+        error_us = max(min(errors_us), dissent_us, self._anchor_error_us * is_near)
+        if error_us <= _TOLERANCE_US and (agreeing := _select_agreeing(clocks, earliest)):
+            self._set_anchor(compute_median_offset(agreeing.values()), 0)
+        elif is_near:
+            self._anchor_error_us = max(self._anchor_error_us, dissent_us)
+        else:
+            self._set_anchor(earliest, error_us + earliest.compute_error(earliest.midpoint_us))
+        return dissent_us > 0
+
+    def _is_near(self, offset: Offset) -> bool:
+        if self._anchor is None:
+            return False
+        own = create_offset(self._anchor.predict_offset(self._vote_us))
+        return offset.compute_distance(own) <= _TOLERANCE_US
+
+    def _set_anchor(self, offset: Offset, error_us: int) -> None:
+        if self._anchor and self._is_near(offset):
+            self._anchor = self._anchor.add_measurement(offset, self._vote_us)
+        else:
+            previous = self._anchor or self._saved_anchor or create_anchor(offset, self._vote_us)
+            self._anchor = previous.reset_offset(offset, self._vote_us)
             self.step_count += 1
-        self._offset_us, self._is_running = offset_us, True
+        self._anchor_error_us = error_us
+
+    def _complete_vote(self, samples: Collection[ClockSample], *, is_shared: bool = True) -> None:
+        assert self._anchor is not None
+        offset_us = self._anchor.predict_offset(self._vote_us)
+        self._is_running, self.step_count = True, max(self.step_count, 1)
+        self._min_link_us = self._vote_us + offset_us
         self.verified_us = offset_us + min(sample.sent_us for sample in samples)
-        self._verified_stall_us = self._stalls.total_us
-        self._node_stalls_us = {each.report.incarnation: each.report.stall_us for each in samples}
-        self._node_offsets_us = {
+        self._peer_offsets_us = {
             each.report.incarnation: offset_us
             - each.measure_clock(each.report.monotonic_us).midpoint_us
-            for each in samples
+            for each in (samples if is_shared else ())
         }
-        reads = [(raw, now_us)]
-        reads += [(each.report.raw, (each.sent_us + each.received_us) // 2) for each in samples]
-        self.references = encode_references(
-            [
-                ClockReference(each.clock_id, read_us + offset_us - each.time_us)
-                for each, read_us in reads
-            ]
-        )
 
     def _describe_problem(self, clocks: Mapping[str, Offset], voters: Collection[str]) -> str:
-        if self._offset_us is None or not self._is_running:
+        if self._anchor is None or not self._is_running:
             errors_us = _measure_errors(clocks, clocks[_GATEWAY].low_us)
             details = _describe_errors(errors_us, "that of the gateway")
             return f"collection waits until a majority of the clocks agree; {details}".rstrip("; ")
         # A voter that missed this vote keeps its error, so that a lost reply clears no alarm.
         kept = {node: error_us for node, error_us in self._errors_us.items() if node in voters}
-        self._errors_us = kept | _measure_errors(clocks, self._offset_us)
+        self._errors_us = kept | _measure_errors(clocks, self._anchor.predict_offset(self._vote_us))
         return _describe_errors(self._errors_us, "link time")
 
 

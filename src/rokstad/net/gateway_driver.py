@@ -9,8 +9,8 @@ import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 
 from rokstad.errors import UnavailableError
+from rokstad.gateway.clock_messages import ClockQuery, ClockReport
 from rokstad.gateway.host import GatewayHost
-from rokstad.gateway.link_time import ClockQuery, ClockReport
 from rokstad.net.calls import Call
 from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind

@@ -1,7 +1,5 @@
 """A node's part in the vote on link time."""
 
-import asyncio
-import secrets
 from collections.abc import Sequence
 from statistics import median_high, median_low
 
@@ -9,15 +7,14 @@ from rokstad.alarms.conditions import AlarmCondition
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.context.node_context import NodeContext
 from rokstad.errors import UnavailableError
-from rokstad.gateway.link_time import (
+from rokstad.gateway.clock_messages import (
     MAX_PROBLEM_LENGTH,
     ClockQuery,
     ClockReport,
-    RawTime,
+    EstablishedTimes,
     select_voters,
 )
-from rokstad.gateway.stalls import POLL_INTERVAL_SECONDS, StallCounter
-from rokstad.machine_clocks import derive_clock_id, read_monotonic_us, read_raw_us, read_system_us
+from rokstad.machine_clocks import read_monotonic_us, read_system_us
 from rokstad.net.gateway_driver import READ_CLOCKS
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.link import MICROSECONDS
@@ -59,18 +56,10 @@ class ClockVoter:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._incarnation = secrets.randbits(63)
-        self._offsets_us: dict[str, int] = {}
+        self._established = EstablishedTimes()
         # By link and gateway: the newest `ClockQuery.problem`, and its monotonic arrival time.
         self._problems: dict[str, dict[str, tuple[str, int]]] = {}
-        self._stalls = StallCounter(now_us=read_monotonic_us())
         READ_CLOCKS.register_handler(context.transport, self._answer_query)
-
-    async def run(self) -> None:
-        """Measure the stalls of the monotonic clock, until cancelled."""
-        while True:
-            self._stalls.record_read(read_monotonic_us())
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def get_conditions(self, owned: OwnedLink) -> list[AlarmCondition] | None:
         """Return the `clock_disagreement` of all the link's gateways, or None without a vote."""
@@ -95,16 +84,9 @@ class ClockVoter:
 
     async def _answer_query(self, query: ClockQuery) -> ClockReport:
         now_us = read_monotonic_us()
-        self._stalls.record_read(now_us)
         if query.link in self._context.configuration.links:
-            if self._incarnation in query.offsets_us:
-                self._offsets_us[query.link] = query.offsets_us[self._incarnation]
+            self._established.record_query(query, now_us)
             if query.problem is not None:
                 problems = self._problems[query.link] = self._select_recent_problems(query.link)
                 problems[query.gateway_name] = query.problem, now_us
-        offset_us = self._offsets_us.get(query.link)
-        established_us = None if offset_us is None else now_us + offset_us
-        raw = RawTime(derive_clock_id(self._context.name), read_raw_us())
-        return ClockReport(
-            self._incarnation, now_us, read_system_us(), established_us, self._stalls.total_us, raw
-        )
+        return self._established.create_report(query.link, now_us, read_system_us())

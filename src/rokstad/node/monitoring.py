@@ -72,4 +72,4 @@ def create_monitoring(
         create_lookup_router(context, delivery),
         create_page_router(context),
     ]
-    return [alarms, drift, mqtt, keys, clocks, replica_waits, edges], routers
+    return [alarms, drift, mqtt, keys, replica_waits, edges], routers

@@ -280,6 +280,7 @@ class TickBatch(_GatewayRequest, frozen=True, tag=18):
     unanswered ticks. `is_current` tells whether the last one is the gateway's newest.
     `recent_packet_count` covers the gateway's newest `RECENT_TICKS` ticks, sent or not.
     `open_grants` are those of the newest beacons that it has accepted from any owner.
+    `time_error` is the class of link time's error, which is constant in a session.
     """
 
     budget: RadioBudget

@@ -155,7 +155,10 @@ class Sensor:
         symbols = quantize_values(values, self._provisioning.error_bound)
         bounds, limits = self._flash.bounds, self.settings.rate.limits
         self._flash.append_symbols(start, symbols, clock_id, time_error)
-        if clock_id == LINK_CLOCK_ID and limits != NO_LIMITS:
+        if clock_id != LINK_CLOCK_ID:
+            # The crossing's second may have been unstamped.
+            self._crossings = CrossingDetector()
+        elif limits != NO_LIMITS:
             # A second that the flash already has keeps its first symbol.
             first = max(start, bounds.next_second) if bounds else start
             self._crossings.observe_symbols(first, symbols[first - start :], limits)

@@ -1,0 +1,109 @@
+"""The timestamps and time errors of unverified samples, from the anchors before and after them."""
+
+from bisect import bisect_right
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from rokstad.devices.clock_mark import NO_SECOND, ClockMark
+from rokstad.gateway.anchors import compute_max_drift
+from rokstad.gateway.offsets import UNKNOWN_ERROR_US, Offset, classify_error, create_offset
+from rokstad.protocol.link import MICROSECONDS
+
+
+class Stamp(NamedTuple):
+    """The samples before the second `end` move by `shift_seconds`, and get `time_error`."""
+
+    end: int
+    shift_seconds: int
+    time_error: int
+
+
+class _Span(NamedTuple):
+    """True time minus the timeline is within `error_us` of `offset` before the second `end`.
+
+    Drift adds to that with the distance from `anchor_second`, if the span has only that anchor.
+    """
+
+    end: int
+    shift_seconds: int
+    offset: Offset
+    error_us: int
+    anchor_second: int | None = None
+
+
+def plan_stamps(
+    mark: ClockMark, residual: Offset, link_error_us: int, *, measured_end: int, end: int
+) -> Iterator[Stamp]:
+    """Yield the stamps of the samples before `end`, oldest first.
+
+    From `measured_end`, link time minus the timeline was within `residual`, and link time was
+    within `link_error_us` of true time.
+    """
+    # Without an earlier anchor, the samples can begin at any second.
+    start = mark.verified_second
+    for span in _list_spans(mark, residual, link_error_us, measured_end, end):
+        error_us = span.offset.compute_error(span.shift_seconds * MICROSECONDS) + span.error_us
+
+        def classify_second(second: int, span: _Span = span, error_us: int = error_us) -> int:
+            distance = 0 if span.anchor_second is None else second - span.anchor_second
+            return classify_error(error_us + mark.anchor.bound_drift(distance * MICROSECONDS))
+
+        while start < span.end:
+            time_error = classify_second(start)
+            start += bisect_right(
+                range(start, span.end), 0, key=lambda each: classify_second(each) != time_error
+            )
+            yield Stamp(start, span.shift_seconds, time_error)
+
+
+def round_seconds(time_us: int) -> int:
+    """Return the nearest whole second."""
+    return (time_us + MICROSECONDS // 2) // MICROSECONDS
+
+
+def _list_spans(
+    mark: ClockMark, residual: Offset, link_error_us: int, measured_end: int, end: int
+) -> list[_Span]:
+    after = residual.add_interval(mark.input_offset)
+    shift = round_seconds(after.midpoint_us)
+    newest = _Span(end, shift, after, link_error_us)
+    last = _Span(measured_end, shift, after, link_error_us, measured_end)
+    if mark.verified_second == NO_SECOND:
+        return [_Span(mark.last_start, shift, after, UNKNOWN_ERROR_US), last, newest]
+
+    before = mark.first_offset
+    if mark.is_measured:
+        before = create_offset(0, mark.anchor.error_us).add_interval(mark.input_offset)
+    first = _Span(mark.first_end, 0, before, mark.link_error_us, mark.verified_second)
+    # A pause, a jump, a step of link time or a change of the drift can be anywhere between the
+    # anchors. So can the downtime of a reboot, which the timeline omits.
+    between = before.compute_hull(after)
+    elapsed_us = (measured_end - mark.verified_second) * MICROSECONDS
+    drift_us = mark.anchor.bound_drift(elapsed_us)
+    min_error_us, error_us = sorted((mark.link_error_us, link_error_us))
+    error_us = (
+        min(error_us, min_error_us + drift_us) if mark.is_measured else error_us + MICROSECONDS
+    )
+    middle = _Span(measured_end, min(round_seconds(between.midpoint_us), shift), between, error_us)
+    if mark.is_measured and residual.compute_error(0) <= MICROSECONDS:
+        # The second anchor confirms the prediction from the first.
+        is_exact = between.compute_error(0) <= MICROSECONDS
+        return [middle._replace(shift_seconds=0) if is_exact else middle, newest]
+    middle = middle._replace(error_us=error_us + drift_us)
+
+    # What the timeline has gained beyond any drift is a jump, and a jump leaves a gap.
+    gain_us = -residual.high_us - compute_max_drift(elapsed_us)
+    gaps_us = (mark.gap_seconds + mark.other_gap_seconds) * MICROSECONDS
+    gap_shift = min(shift + mark.gap_seconds, 0)
+    if not mark.is_measured and gain_us < MICROSECONDS:
+        return [first, middle._replace(end=mark.last_start), last, newest]
+    if gain_us <= 0:
+        return [middle, newest]
+    if mark.is_measured and gain_us <= gaps_us:
+        other_us = min(mark.other_gap_seconds * MICROSECONDS, -residual.low_us)
+        first = first._replace(offset=before.add_interval(Offset(-other_us, 0)))
+        last = last._replace(offset=after.add_interval(Offset(0, other_us)))
+        return [first._replace(end=mark.gap_start, shift_seconds=gap_shift), last, newest]
+    if not mark.is_measured:
+        middle = middle._replace(error_us=middle.error_us + gaps_us)
+    return [middle._replace(end=mark.gap_start, shift_seconds=gap_shift), middle, newest]
