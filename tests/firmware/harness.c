@@ -3,9 +3,11 @@
 
 #include "body.h"
 #include "sensor.h"
+#include "timeline.h"
 
 uint8_t chip[FLASH_SECTOR_COUNT * SECTOR_BYTES];
 Sensor sensor;
+Timeline timeline;
 static void (*record_packet)(int64_t, const uint8_t *, int32_t);
 
 void read_nor(uint32_t address, uint8_t *bytes, size_t size) { memcpy(bytes, chip + address, size); }
@@ -15,6 +17,19 @@ void program_nor(uint32_t address, const uint8_t *bytes, size_t size) {
 }
 
 void erase_nor(uint32_t address) { memset(chip + address, 0xFF, SECTOR_BYTES); }
+
+/* Sector 0 holds the clock mark. */
+void read_clock_mark(ClockMark *mark) {
+    if (!is_erased(0, sizeof *mark)) memcpy(mark, chip, sizeof *mark);
+}
+
+void write_clock_mark(const ClockMark *mark) { memcpy(chip, mark, sizeof *mark); }
+
+void store_sample(int64_t symbol, const Offset *input_offset, const Measurement *measurement) {
+    add_sample(&timeline, input_offset, measurement);
+    append_symbol(&sensor.flash, get_flash_clock_id(&timeline), timeline.second, symbol,
+                  timeline.time_error);
+}
 
 void set_packet_callback(void (*callback)(int64_t, const uint8_t *, int32_t)) {
     record_packet = callback;
@@ -28,10 +43,7 @@ int64_t get_acknowledged_until(void) { return sensor.settings.acknowledged_until
 
 Flash *get_flash(void) { return &sensor.flash; }
 
-void set_fork(uint32_t inherited_count, uint32_t origin_id, uint32_t origin_count) {
-    sensor.flash.inherited_count = inherited_count;
-    sensor.flash.fork_point = (ForkPoint){origin_id, origin_count};
-}
+uint32_t get_stream_id(void) { return sensor.flash.stream_id; }
 
 int64_t read_second(int64_t second) {
     return read_symbol(&(Block){&sensor.flash, second, 1, false}, 0);

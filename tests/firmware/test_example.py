@@ -30,7 +30,9 @@ def test_the_c_sensor_matches_the_document(library):
 def test_the_core_needs_no_heap_and_at_most_4_kib_of_ram(tmp_path):
     if "Free Software Foundation" not in subprocess.check_output(["cc", "--version"], text=True):
         pytest.skip("the call graph needs GCC")
-    (tmp_path / "state.c").write_text('#include "sensor.h"\nSensor sensor;\n')
+    (tmp_path / "state.c").write_text(
+        '#include "sensor.h"\n#include "timeline.h"\nSensor sensor;\nTimeline timeline;\n'
+    )
     run_compiler(tmp_path, "state.c", "-c", "-fcallgraph-info=su")
     graph = "".join(path.read_text() for path in tmp_path.glob("*.ci"))
     frame_bytes = dict(re.findall(r'title: "([^"]+)" label: "[^"]*?(\d+) bytes \(', graph))

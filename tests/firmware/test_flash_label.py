@@ -1,7 +1,6 @@
 """The C sensor's flash belongs to one sensor, link, address and error bound."""
 
 import subprocess
-import time
 
 import msgspec
 import numpy as np
@@ -9,9 +8,7 @@ import pytest
 
 from rokstad.devices.device_files import SensorFile, read_device_file, write_device_files
 from rokstad.devices.file_flash import FileDevice
-from rokstad.protocol.reports import REASSIGNED_MASK
 from rokstad.sensor.flash import Flash
-from rokstad.sensor.nor import SECTOR_BYTES
 from tests.firmware.test_posix_host import CONFIG, open_gateway_socket
 from tests.support.firmware import FIRMWARE, run_compiler
 
@@ -35,8 +32,8 @@ class Device:
         self.sensor_file = read_device_file(self.sensor_path, SensorFile)
         assert self.start_sensor()
         with self.path.open("r+b") as file:
-            (device := FileDevice(file)).write_mark()
-            Flash(device).append_symbols(0, np.array([7]))
+            (flash := Flash(FileDevice(file), 1)).append_symbols(0, np.array([7]))
+            flash.write_settings(b"rate")
 
     def start_sensor(self, *options, **changes):
         """Return whether the sensor accepts the flash, with `changes` to its provisioning."""
@@ -56,14 +53,13 @@ class Device:
     def erase_label(self):
         """Leave the flash as release 0.2.0 wrote it."""
         with self.path.open("r+b") as file:
-            (device := FileDevice(file)).write_mark()
-            device.overwrite_bytes(0, 0, b"\xff" * LABEL_BYTES)
+            FileDevice(file).overwrite_bytes(0, 0, b"\xff" * LABEL_BYTES)
 
     def read_series(self):
-        """Return the series id, the number of inherited cells and the first symbol."""
+        """Return the stream id, the link settings and the first symbol."""
         with self.path.open("rb") as file:
-            flash = Flash(device := FileDevice(file))
-            return flash.series_id, device.read_inherited_count(), *flash.read_block(0, 1)
+            flash = Flash(FileDevice(file), 0)
+            return flash.stream_id, flash.settings, *flash.read_block(0, 1)
 
 
 @pytest.fixture
@@ -84,9 +80,7 @@ def test_flash_of_another_address_must_be_reassigned(device, changes):
     original_id, *_ = device.read_series()
     assert not device.start_sensor(**changes)
     assert device.start_sensor("--reassign-flash", **changes)
-    series_id, inherited_count, symbol = series = device.read_series()
-    assert series_id != original_id and series_id & REASSIGNED_MASK
-    assert (inherited_count, symbol) == (1, 7)
+    assert (series := device.read_series()) == (original_id, b"", 7)
     assert device.start_sensor("--reassign-flash", **changes) and not device.start_sensor()
     assert device.read_series() == series
 
@@ -102,19 +96,7 @@ def test_flash_without_a_label_gets_one_and_stays_valid_with_new_keys(device):
 def test_flash_without_a_label_can_be_reassigned(device):
     device.erase_label()
     assert device.start_sensor("--reassign-flash", address=1)
-    series_id, inherited_count, _ = device.read_series()
-    assert series_id & REASSIGNED_MASK and inherited_count == 1
-
-
-@pytest.mark.parametrize(("age_seconds", "is_copy"), [(-20, False), (100, True)])
-def test_flash_without_a_write_mark_is_judged_by_its_newest_sample(device, age_seconds, is_copy):
-    with device.path.open("r+b") as file:
-        flash = Flash(file_device := FileDevice(file))
-        flash.append_symbols(int(time.time()) - age_seconds, np.array([7]))
-        # Release a51c5a4 wrote nothing to sector 0.
-        file_device.overwrite_bytes(0, 0, b"\xff" * SECTOR_BYTES)
-    assert device.start_sensor()
-    assert (device.read_series()[0] != flash.series_id) == is_copy
+    assert device.read_series()[1:] == (b"", 7)
 
 
 @pytest.mark.xfail(strict=True, reason="N173: a flash of 0.2.0 does not record its installation")

@@ -27,14 +27,14 @@ int clock_gettime(clockid_t clock_id, struct timespec *now) {
     int status = syscall(SYS_clock_gettime, clock_id, now);
     long slewed_ns = (now->tv_sec * 1000000000 + now->tv_nsec) / 10 * 9;
     struct timespec slewed = {slewed_ns / 1000000000, slewed_ns % 1000000000};
-    if (clock_id == CLOCK_BOOTTIME) *now = slewed;
+    if (clock_id == CLOCK_BOOTTIME || clock_id == CLOCK_MONOTONIC) *now = slewed;
     return status;
 }
 """
 
 
-def run_sensors(commands, environment, sample_count, start_time):
-    """Pipe the elapsed time to each sensor, until all have sent `sample_count` subscriptions."""
+def run_sensors(commands, environment, subscription_count, start_time):
+    """Pipe the elapsed time to each sensor, until all have sent `subscription_count`."""
     with ExitStack() as stack:
         processes, counts = [], {}
         for command in commands:
@@ -45,7 +45,7 @@ def run_sensors(commands, environment, sample_count, start_time):
             processes.append(stack.enter_context(process))
             stack.callback(process.kill)
             counts[gateway] = 0
-        while min(counts.values()) < sample_count:
+        while min(counts.values()) < subscription_count:
             assert time.monotonic() < start_time + 120
             for process in processes:
                 process.stdin.write(b"%.3f\n" % (time.monotonic() - start_time))
@@ -66,12 +66,13 @@ def test_slew_and_restart_keep_the_distances_between_samples(tmp_path):
     )
     environment = {**os.environ, "LD_PRELOAD": str(tmp_path / "slew.so")}
     start_time = time.monotonic()
-    for sample_count in (12, 4):
-        run_sensors(commands, environment, sample_count, start_time)
+    # A sample without a reply has up to four subscriptions.
+    for subscription_count in (48, 16):
+        run_sensors(commands, environment, subscription_count, start_time)
     errors_seconds = []
     for flash_path in flash_paths:
         with flash_path.open("r+b") as file:
-            flash = Flash(FileDevice(file))
+            flash = Flash(FileDevice(file), 0)
             flash.stamp_samples(flash.clock_id, 0, 0)
             symbols = flash.read_block(*flash.bounds)
         seconds = np.flatnonzero(~np.isin(symbols, [MISSING, OVERWRITTEN]))

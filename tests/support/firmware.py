@@ -1,16 +1,13 @@
 """The C sensor of examples/firmware and the product's sensor, behind one interface."""
 
 import ctypes
-import hashlib
 import random
 import subprocess
-import zlib
 from ctypes import c_double, c_int32, c_int64, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 
 import numpy as np
 
-from rokstad.protocol.beacon import pack_context
 from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.schedule import Airtime
 from rokstad.sensor.device import Sensor
@@ -21,7 +18,7 @@ ROOT = Path(__file__).parents[2]
 FIRMWARE = ROOT / "examples" / "firmware"
 CORE_SOURCES = sorted(FIRMWARE.glob("core/*.c"))
 SERIES_ID = create_memory_flash(random.Random(1)).series_id
-BOOT_ID = 0xB016
+NONCE = 0xB00716
 _WARNINGS = "-Wall", "-Wextra", "-Wconversion", "-pedantic", "-Werror"
 
 
@@ -33,11 +30,12 @@ def run_compiler(directory, *arguments):
 def load_library(directory):
     harness, path = ROOT / "tests" / "firmware" / "harness.c", directory / "sensor.so"
     checks = "-fsanitize=undefined", "-fno-sanitize-recover=all"
-    sources = harness, harness.with_name("clock_harness.c")
-    run_compiler(directory, *sources, *checks, "-shared", "-fPIC", "-lm", "-o", path)
+    run_compiler(directory, harness, *checks, "-shared", "-fPIC", "-lm", "-o", path)
     library = ctypes.CDLL(str(path))
     library.receive_beacon.restype, library.get_flash.restype = ctypes.c_bool, c_void_p
     library.get_acknowledged_until.restype = library.read_second.restype = c_int64
+    library.get_sample_time.restype = library.compute_min_link_time.restype = c_int64
+    library.get_stream_id.restype = c_uint32
     return library
 
 
@@ -67,20 +65,22 @@ class CSensor:
         library.set_packet_callback(self._callback)
         self.reboot_sensor()
 
-    def reboot_sensor(self):
-        self.library.boot_sensor(
-            self._sensor, ctypes.byref(self._own), c_uint32(SERIES_ID), BOOT_ID
-        )
+    def reboot_sensor(self, nonce=NONCE):
+        self.library.boot_sensor(self._sensor, ctypes.byref(self._own), c_uint32(SERIES_ID), nonce)
 
-    def record_sample(self, second, value):
-        self.library.record_sample(self._sensor, c_uint64(0), c_int64(second), c_double(value))
+    def record_sample(self, second, value, clock_id=0, time_error=0):
+        arguments = c_uint64(clock_id), c_int64(second), c_double(value), time_error
+        self.library.record_sample(self._sensor, *arguments)
 
-    def append_symbols(self, start, symbols, clock_id=0):
+    def append_symbols(self, start, symbols, clock_id=0, time_error=0):
         for second, symbol in enumerate(symbols, start):
-            self.library.append_symbol(self._flash, *map(c_int64, (clock_id, second, symbol)))
+            self.call_flash("append_symbol", clock_id, second, symbol, time_error)
 
-    def stamp_samples(self, *arguments):
-        self.library.stamp_samples(self._flash, *map(c_int64, arguments))
+    def call_flash(self, name, *arguments):
+        getattr(self.library, name)(self._flash, *map(c_int64, arguments))
+
+    def get_stream_id(self):
+        return self.library.get_stream_id()
 
     def write_settings(self, content):
         self.library.write_settings(self._flash, content, ctypes.c_size_t(len(content)))
@@ -121,12 +121,18 @@ class PythonSensor:
         self._own, self._flash = own, create_memory_flash(random.Random(1))
         self.reboot_sensor()
 
-    def reboot_sensor(self):
-        self._flash = Flash(self._flash.device)
-        self._sensor = Sensor(self._own, self._flash, BOOT_ID)
+    def reboot_sensor(self, nonce=NONCE):
+        self._flash = Flash(self._flash.device, nonce)
+        self._sensor = Sensor(self._own, self._flash)
 
-    def record_sample(self, second, value):
-        self._sensor.record_samples(second, np.array([value], float))
+    def record_sample(self, second, value, clock_id=0, time_error=0):
+        self._sensor.record_samples(second, np.array([value], float), clock_id, time_error)
+
+    def call_flash(self, name, *arguments):
+        getattr(self._flash, name)(*arguments)
+
+    def get_stream_id(self):
+        return self._flash.stream_id
 
     def receive_beacon(self, payload, local_us):
         return self._sensor.receive_beacon(payload, local_us=local_us) is not None
@@ -142,11 +148,9 @@ class PythonSensor:
         return self._sensor.settings.acknowledged_until
 
 
-def compute_token(own, session):
-    admission_id = zlib.crc32(pack_context(0, session._replace(sensor_count=0))) | 1
-    message = SERIES_ID.to_bytes(4) + admission_id.to_bytes(4)
-    mac = hashlib.blake2s(message, digest_size=8, key=own.sensor_key, person=b"admit/5")
-    return int.from_bytes(mac.digest()[:4])
+def read_image(device):
+    sectors = range(count_sectors(DEFAULT_CAPACITY))
+    return b"".join(device.read_bytes(sector, 0, SECTOR_BYTES) for sector in sectors)
 
 
 def compute_beacon_end(own, beacon, payload):

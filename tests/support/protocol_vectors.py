@@ -4,24 +4,25 @@ import numpy as np
 
 from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.protocol.beacon import (
+    ADMISSION_BITS,
     Acknowledgement,
+    Admission,
     AlertAcknowledgement,
     Beacon,
     Bias,
+    BranchAcknowledgement,
     RateCommand,
-    Renewal,
-    Token,
-    compute_admission_id,
     encode_beacon,
 )
 from rokstad.protocol.bodies import encode_body
-from rokstad.protocol.grants import Grant, GrantKind, Terms
+from rokstad.protocol.grants import Grant, GrantKind, Terms, get_selector
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
 from rokstad.protocol.rates import Coding, Epoch, Mode, RateVersion, Session, StandingGrant
 from rokstad.protocol.schedule import Airtime, Rotation
+from rokstad.protocol.streams import NO_PARENT, StreamHeader
 from rokstad.sensor.provisioning import Provisioning
-from tests.support.firmware import ROOT, PythonSensor, compute_beacon_end, compute_token
+from tests.support.firmware import NONCE, ROOT, PythonSensor, compute_beacon_end
 
 DOCUMENT = ROOT / "docs" / "protocol.md"
 START = 1_798_761_600
@@ -43,9 +44,10 @@ _BODIES = (
 )
 
 
-_NEXT_SESSION = Session(Epoch(6, 7), 0, 20)
-_ADMISSION_ID = compute_admission_id(SESSION.epoch, SESSION.generation)
-_TOKEN = Token(SESSION.generation, compute_token(OWN, SESSION))
+STREAM_ID = StreamHeader(NO_PARENT, NONCE, START, 0).stream_id
+_NEXT_SESSION = Session(Epoch(6, 7), 0, 20, time_error=3)
+_ADMISSION = Admission(3, STREAM_ID % (1 << ADMISSION_BITS))
+_SELECTOR = get_selector(STREAM_ID)
 _CALL = Terms(GrantKind.CALL)
 
 
@@ -72,13 +74,17 @@ BEACONS = dict((
         *(Grant(address, _CALL, 1) for address in (14, 3, 19)), is_sync=True,
     ),
     _describe_beacon(
-        16, "introduction of 40 bytes; series report",
-        _grant_block(Terms(GrantKind.INTRODUCTION, 32), 40),
-        Grant(3, Terms(GrantKind.SERIES_REPORT, 32), 20),
+        14, "`[S - 2, S + 14)`: message of 20 bytes, which gets a restart report",
+        _grant_block(Terms(GrantKind.MESSAGE, 32), 20, -2, 14),
     ),
     _describe_beacon(
-        18, "rate 2: token, `high` 900; newest reading with 45 tag bits",
-        _command_rate(2, None, None, (None, 900), _TOKEN),
+        16, "introduction of 40 bytes; stream report",
+        _grant_block(Terms(GrantKind.INTRODUCTION, 32), 40),
+        Grant(3, Terms(GrantKind.STREAM_REPORT, 32), 20),
+    ),
+    _describe_beacon(
+        18, "admission; rate 2: `high` 900; newest reading with 45 tag bits",
+        _ADMISSION, _command_rate(2, None, None, (None, 900)),
         Grant(3, Terms(GrantKind.NEWEST_REPORT, 45), 12),
     ),
     _describe_beacon(
@@ -119,18 +125,29 @@ BEACONS = dict((
         _command_rate(4, Coding(Mode.SELF_CONTAINED, 0, 32), StandingGrant(600, 24, 2)),
     ),
     _describe_beacon(
+        36, "envelope from `S + 4`; envelope of `[S, S + 30)` within the symbols 201 and 206",
+        Grant(3, Terms(GrantKind.ENVELOPE, 32), 20, START + 4),
+        Grant(3, Terms(GrantKind.ENVELOPE, 32), 20, START, START + 30, bounds=(201, 206)),
+    ),
+    _describe_beacon(
+        38, "branch acknowledgement until `S + 8`; branch message; bounds report",
+        BranchAcknowledgement(3, STREAM_ID, START + 8),
+        _grant_block(Terms(GrantKind.BRANCH, 32), 20, offset=_SELECTOR),
+        Grant(3, Terms(GrantKind.BOUNDS_REPORT, 32), 20, offset=_SELECTOR),
+    ),
+    _describe_beacon(
         48, "second of two copies; acknowledges `[1, 9)` until `S + 32`",
         Acknowledgement(START + 32, ((1, 9),)), copy_count=2, copy_index=1,
     ),
     _describe_beacon(52, "alert acknowledgement", AlertAcknowledgement(3, START + 50)),
     _describe_beacon(
-        54, "sync, session `((6, 7), 0, 20)`; renewal; call",
-        Renewal(_ADMISSION_ID, ((0, 20),)), Grant(3, _CALL, 1),
+        54, "sync, session `((6, 7), 0, 20, 3)`; acknowledgement since `S + 40`; call",
+        Acknowledgement(None, ((0, 20),), START + 40), Grant(3, _CALL, 1),
         session=_NEXT_SESSION, is_sync=True,
     ),
     _describe_beacon(
-        56, "renewal of `admission_id` 1; call; claim",
-        Renewal(1, ((3, 4),)), Grant(3, _CALL, 1), Grant(19, Terms(GrantKind.CLAIM), 2),
+        56, "admission of the bits 1; call; claim",
+        Admission(3, 1), Grant(3, _CALL, 1), Grant(19, Terms(GrantKind.CLAIM), 2),
         session=_NEXT_SESSION,
     ),
 ))  # fmt: skip

@@ -48,24 +48,23 @@ static void read_command(BitReader *bits, Command *command) {
         read_coding(bits, code == CODE_SYNDROME, &command->coding);
         read_standing_grant(bits, command->coding.tag_bits, &command->standing);
     }
-    int flags = read_unary(bits, 3);
-    command->has_token = flags & 1;
-    command->has_limits = flags & 2;
-    if (command->has_token) {
-        command->generation = read_golomb(bits, 0);
-        command->token = (uint32_t)read_unsigned(bits, 32);
-    }
+    command->has_limits = read_unsigned(bits, 1);
     if (command->has_limits) {
         command->low = read_limit(bits);
         command->high = read_limit(bits);
     }
 }
 
+static int64_t read_optional_second(AnnouncementReader *reader) {
+    if (!read_unsigned(&reader->bits, 1)) return NO_SECOND;
+    return reader->beacon_second - read_golomb(&reader->bits, 7);
+}
+
 bool read_announcement(AnnouncementReader *reader, Announcement *announcement) {
     BitReader *bits = &reader->bits;
-    *announcement = (Announcement){.kind = (uint8_t)read_unary(bits, ANNOUNCEMENT_RENEWAL)};
-    announcement->has_address = announcement->kind == ANNOUNCEMENT_COMMAND ||
-                                announcement->kind == ANNOUNCEMENT_ALERT_ACKNOWLEDGEMENT;
+    uint8_t kind = (uint8_t)read_unary(bits, ANNOUNCEMENT_BRANCH_ACKNOWLEDGEMENT);
+    *announcement = (Announcement){.kind = kind};
+    announcement->has_address = kind == ANNOUNCEMENT_COMMAND || kind > ANNOUNCEMENT_ACKNOWLEDGEMENT;
     announcement->is_applicable = !announcement->has_address || match_address(reader);
     switch (announcement->kind) {
     case ANNOUNCEMENT_COMMAND:
@@ -76,15 +75,20 @@ bool read_announcement(AnnouncementReader *reader, Announcement *announcement) {
         announcement->bias = validate_magnitude(bits, 2 * read_signed(bits, 2));
         break;
     case ANNOUNCEMENT_ACKNOWLEDGEMENT:
-        announcement->second = reader->beacon_second - read_golomb(bits, 7);
+        announcement->since = read_optional_second(reader);
+        announcement->second = read_optional_second(reader);
         announcement->is_applicable = match_ranges(reader);
         break;
     case ANNOUNCEMENT_ALERT_ACKNOWLEDGEMENT:
         announcement->second = reader->beacon_second - read_golomb(bits, 2);
         break;
-    case ANNOUNCEMENT_RENEWAL:
-        announcement->admission_id = (uint32_t)read_unsigned(bits, 32);
-        announcement->is_applicable = match_ranges(reader);
+    case ANNOUNCEMENT_ADMISSION:
+        announcement->stream_id = (uint32_t)read_unsigned(bits, ADMISSION_BITS);
+        announcement->is_provisional = read_unsigned(bits, 1);
+        break;
+    case ANNOUNCEMENT_BRANCH_ACKNOWLEDGEMENT:
+        announcement->stream_id = (uint32_t)read_unsigned(bits, 32);
+        announcement->second = reader->beacon_second - read_golomb(bits, 7);
     }
     return announcement->kind != ANNOUNCEMENT_END && !bits->is_malformed;
 }

@@ -7,31 +7,34 @@
 
 /* An alert has 12 bits for the address. */
 #define MAX_ADDRESS_COUNT 4096
+/* An admission names a stream by this many bits of its id. */
+#define ADMISSION_BITS 24
 
 /* In the order of their codes. */
 typedef enum {
     ANNOUNCEMENT_END, ANNOUNCEMENT_COMMAND, ANNOUNCEMENT_BIAS, ANNOUNCEMENT_ACKNOWLEDGEMENT,
-    ANNOUNCEMENT_ALERT_ACKNOWLEDGEMENT, ANNOUNCEMENT_RENEWAL,
+    ANNOUNCEMENT_ALERT_ACKNOWLEDGEMENT, ANNOUNCEMENT_ADMISSION,
+    ANNOUNCEMENT_BRANCH_ACKNOWLEDGEMENT,
 } AnnouncementKind;
 
 typedef struct {
-    int64_t counter, generation, low, high;
+    int64_t counter, low, high;
     Coding coding;
     StandingGrant standing;
-    uint32_t token;
-    bool has_token, has_limits;
+    bool has_limits;
 } Command;
 
 /* A field that `kind` does not use is 0. */
 typedef struct {
     Command command;
-    /* An acknowledgement's `until`, or an alert acknowledgement's `second`. */
-    int64_t second;
-    uint32_t admission_id;
+    /* An `until`, or an alert acknowledgement's `second`. NO_SECOND stands for an absent field. */
+    int64_t second, since;
+    /* An admission has only the low ADMISSION_BITS. */
+    uint32_t stream_id;
     int32_t bias;
     uint8_t kind, bias_group;
     /* `is_applicable` is false if its address or its ranges exclude the own address. */
-    bool has_address, is_applicable;
+    bool has_address, is_applicable, is_provisional;
 } Announcement;
 
 typedef struct {

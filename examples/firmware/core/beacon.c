@@ -8,6 +8,8 @@ static void read_session(BitReader *bits, Beacon *beacon) {
     session->epoch = read_unsigned(bits, (int)read_unsigned(bits, 5) + 1 + 32);
     session->generation = read_golomb(bits, 0);
     session->address_count = validate_field(bits, read_golomb(bits, 5) + 1, 1, MAX_ADDRESS_COUNT);
+    int64_t time_error = read_golomb(bits, 0);
+    session->time_error = (uint8_t)validate_field(bits, time_error, 0, UNKNOWN_TIME_ERROR);
 }
 
 static bool is_authentic(const Provisioning *own, const BitReader *body, const Beacon *beacon) {

@@ -40,18 +40,21 @@ static void compress_buffer(Blake2s *hash, bool is_last) {
 }
 
 void start_hash(Blake2s *hash, const uint8_t *key, const char *purpose, int digest_size) {
-    *hash = (Blake2s){.byte_count = sizeof hash->buffer, .digest_size = (uint8_t)digest_size};
+    *hash = (Blake2s){.digest_size = (uint8_t)digest_size};
     memcpy(hash->state, INITIAL_STATE, sizeof INITIAL_STATE);
-    hash->state[0] ^= UINT32_C(0x01010000) | KEY_BYTES << 8 | (uint32_t)digest_size;
+    hash->state[0] ^= UINT32_C(0x01010000) | (key ? KEY_BYTES << 8 : 0) | (uint32_t)digest_size;
     for (int index = 0; purpose[index]; index++) {
         hash->state[6 + index / 4] ^= (uint32_t)purpose[index] << 8 * (index % 4);
     }
+    if (!key) return;
     memcpy(hash->buffer, key, KEY_BYTES);
+    hash->byte_count = sizeof hash->buffer;
 }
 
 void hash_bytes(Blake2s *hash, const uint8_t *bytes, size_t size) {
     for (size_t index = 0; index < size; index++) {
-        if (hash->byte_count % sizeof hash->buffer == 0) compress_buffer(hash, false);
+        bool is_full = hash->byte_count && hash->byte_count % sizeof hash->buffer == 0;
+        if (is_full) compress_buffer(hash, false);
         hash->buffer[hash->byte_count++ % sizeof hash->buffer] = bytes[index];
     }
 }

@@ -14,7 +14,7 @@ typedef struct {
     uint8_t digest_size;
 } Blake2s;
 
-/* `purpose` is the personalization, of at most 8 characters. */
+/* `key` may be NULL. `purpose` is the personalization, of at most 8 characters. */
 void start_hash(Blake2s *hash, const uint8_t *key, const char *purpose, int digest_size);
 void hash_bytes(Blake2s *hash, const uint8_t *bytes, size_t size);
 /* Hashes the low `size` bytes of `value`, big-endian. */

@@ -6,19 +6,21 @@
 #define CAPACITY INT32_C(259200)
 /* The first sector of the ring. */
 #define RING_SECTOR 169
+/* The first sector of the stream journal, which follows the ring. */
+#define STREAM_SECTOR 693
+/* The size of a stream record. */
+#define STREAM_BYTES 17
 /* The size of a cell. */
 #define CELL_BYTES 8
 /* The cells under one checksum. */
 #define GROUP_CELLS 16
-/* The cells of a sector, and the longest gap that is stored as MISSING cells. */
-#define SECTOR_CELLS 496
 /* A run record whose `gap_start` is below this has no link time. */
 #define MIN_SECOND (INT64_MIN / 2)
-/* A run record with this `gap_start` makes the gap that ends at its `start` OVERWRITTEN. */
+/* A run record of version 3 with this `gap_start` makes the gap before its `start` OVERWRITTEN. */
 #define ABANDONED_GAP (MIN_SECOND - 1)
 
 static uint32_t locate_sector(uint32_t index) {
-    return (RING_SECTOR + index / SECTOR_CELLS % (FLASH_SECTOR_COUNT - RING_SECTOR)) * SECTOR_BYTES;
+    return (RING_SECTOR + index / SECTOR_CELLS % (STREAM_SECTOR - RING_SECTOR)) * SECTOR_BYTES;
 }
 
 static uint32_t locate_checksum(uint32_t index) {
@@ -141,13 +143,58 @@ static void commit_stamped_run(Flash *flash, Run run) {
     commit_head(flash);
 }
 
-size_t mount_flash(Flash *flash, uint32_t new_series_id, uint8_t *settings) {
+uint32_t compute_stream_id(const Stream *stream) {
+    Blake2s hash;
+    uint8_t digest[4];
+    start_hash(&hash, NULL, "", sizeof digest);
+    hash_integer(&hash, stream->parent_id, 4);
+    hash_integer(&hash, stream->nonce, 4);
+    hash_integer(&hash, (uint64_t)stream->start, 8);
+    hash_integer(&hash, stream->time_error, 1);
+    finish_hash(&hash, digest);
+    return (uint32_t)select_max((int64_t)load_big_endian(digest, sizeof digest), 1);
+}
+
+static Stream decode_stream(const uint8_t *record) {
+    return (Stream){(int64_t)load_little_endian(record + 8, 8),
+                    (uint32_t)load_little_endian(record, 4),
+                    (uint32_t)load_little_endian(record + 4, 4), record[16]};
+}
+
+bool find_stream(const Flash *flash, int32_t depth, Stream *stream) {
+    uint8_t record[STREAM_BYTES];
+    if (!flash->stream_id) return false;
+    if (depth && !find_record(&flash->stream_journal, depth, record)) return false;
+    *stream = depth ? decode_stream(record) : flash->stream;
+    return true;
+}
+
+/* Prepares to stamp seconds with `time_error`. An empty flash begins at `first_second`. */
+static void open_stream(Flash *flash, int64_t next_second, int64_t first_second,
+                        uint8_t time_error) {
+    Stream *stream = &flash->stream;
+    bool is_empty = flash->first_second == NO_SECOND;
+    int64_t start = is_empty ? first_second : next_second;
+    if (flash->is_stream_open && stream->time_error == time_error && stream->start <= start) return;
+    *stream = (Stream){start, is_empty ? 0 : flash->stream_id, flash->boot_nonce, time_error};
+    uint8_t record[STREAM_BYTES], *field = record;
+    field = store_little_endian(field, stream->parent_id, 4);
+    field = store_little_endian(field, stream->nonce, 4);
+    *store_little_endian(field, (uint64_t)start, 8) = time_error;
+    append_record(&flash->stream_journal, record);
+    flash->stream_id = compute_stream_id(stream);
+    flash->is_stream_open = true;
+}
+
+size_t mount_flash(Flash *flash, uint32_t new_series_id, uint32_t boot_nonce, uint8_t *settings) {
     uint8_t record[MAX_RECORD_BYTES];
     *flash = (Flash){
         .settings_journal = {.first_sector = 1, .sector_count = 8, .record_size = 105},
         .run_journal = {.first_sector = 9, .sector_count = 32, .record_size = 24},
         .head_journal = {.first_sector = 41, .sector_count = 128, .record_size = 48},
+        .stream_journal = {STREAM_SECTOR, FLASH_SECTOR_COUNT - STREAM_SECTOR, STREAM_BYTES, 0, 0},
         .series_id = new_series_id,
+        .boot_nonce = boot_nonce,
         .start = NO_SECOND,
         .first_second = NO_SECOND,
         .previous_end = NO_SECOND,
@@ -161,13 +208,25 @@ size_t mount_flash(Flash *flash, uint32_t new_series_id, uint8_t *settings) {
             commit_stamped_run(flash, run);
         }
     }
-    if (!recover_record(&flash->settings_journal, record)) {
+    size_t size = 0;
+    if (recover_record(&flash->settings_journal, record)) {
+        flash->series_id = (uint32_t)load_little_endian(record, 4);
+        size = record[8];
+        memcpy(settings, record + 9, MAX_SETTINGS_BYTES);
+    } else {
         write_settings(flash, settings, 0);
-        return 0;
     }
-    flash->series_id = (uint32_t)load_little_endian(record, 4);
-    memcpy(settings, record + 9, MAX_SETTINGS_BYTES);
-    return record[8];
+    bool has_stream = recover_record(&flash->stream_journal, record);
+    if (flash->first_second == NO_SECOND) return size;
+    if (has_stream) {
+        flash->stream = decode_stream(record);
+        flash->stream_id = compute_stream_id(&flash->stream);
+    } else {
+        /* Earlier releases stored the samples under the series id. */
+        flash->stream_id = flash->series_id;
+        open_stream(flash, get_next_second(flash), 0, 0);
+    }
+    return size;
 }
 
 void write_settings(Flash *flash, const uint8_t *settings, size_t size) {
@@ -184,7 +243,7 @@ static Run create_run(const Flash *flash, int64_t start, uint32_t first_index, u
     return (Run){has_gap ? flash->previous_end : start, start, first_index, count};
 }
 
-Run get_open_run(const Flash *flash) {
+static Run get_open_run(const Flash *flash) {
     uint32_t count = flash->next_index - flash->first_index;
     return create_run(flash, flash->start, flash->first_index, count);
 }
@@ -227,22 +286,21 @@ static Run find_unstamped_run(const Flash *flash, uint32_t index, int64_t end) {
                  (uint32_t)select_max(count, 0)};
 }
 
-/* Adds the unstamped cells before `end` to `abandoned_count`. Returns their end index, or 0. */
-static uint32_t count_abandoned_cells(Flash *flash, int64_t end) {
-    uint32_t end_index = 0;
-    Run run = find_unstamped_run(flash, find_unstamped_index(flash), end);
-    for (; run.cell_count; run = find_unstamped_run(flash, end_index, end)) {
+/* Gives up the unstamped cells, whose clock has stopped. */
+static void abandon_samples(Flash *flash) {
+    for (uint32_t index = find_unstamped_index(flash);;) {
+        Run run = find_unstamped_run(flash, index, get_open_end(flash));
+        if (!run.cell_count) return;
         flash->abandoned_count += run.cell_count;
-        end_index = run.first_index + run.cell_count;
+        index = run.first_index + run.cell_count;
     }
-    return end_index;
 }
 
 /* Commits the open run, whose `start` is link time, without the seconds of earlier runs. */
-static void commit_link_run(Flash *flash) {
-    if (flash->first_second == NO_SECOND) {
-        flash->first_second = flash->start - flash->abandoned_count;
-    }
+static void commit_link_run(Flash *flash, uint8_t time_error) {
+    int64_t first_second = flash->start - flash->abandoned_count;
+    open_stream(flash, flash->previous_end, first_second, time_error);
+    if (flash->first_second == NO_SECOND) flash->first_second = first_second;
     int64_t overlap = select_max(flash->start, flash->previous_end) - flash->start;
     flash->first_index = (uint32_t)select_min(flash->first_index + overlap, flash->next_index);
     flash->start += overlap;
@@ -250,13 +308,13 @@ static void commit_link_run(Flash *flash) {
     commit_head(flash);
 }
 
-static void open_run(Flash *flash, uint64_t clock_id, int64_t start) {
+static void open_run(Flash *flash, uint64_t clock_id, int64_t start, uint8_t time_error) {
     Run run = get_open_run(flash);
     if (flash->clock_id != LINK_CLOCK_ID && flash->clock_id == clock_id) {
         run.gap_start = encode_clock(clock_id);
         append_run(flash, run);
     } else if (flash->clock_id != LINK_CLOCK_ID) {
-        count_abandoned_cells(flash, get_open_end(flash));
+        abandon_samples(flash);
     } else if (flash->first_second != NO_SECOND) {
         append_run(flash, run);
         flash->previous_end = get_open_end(flash);
@@ -266,15 +324,19 @@ static void open_run(Flash *flash, uint64_t clock_id, int64_t start) {
     flash->start = start;
     flash->first_index = flash->next_index;
     if (clock_id == LINK_CLOCK_ID) {
-        commit_link_run(flash);
+        commit_link_run(flash, time_error);
     } else {
         commit_head(flash);
     }
 }
 
-void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symbol) {
+void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symbol,
+                   uint8_t time_error) {
     if (clock_id != flash->clock_id || second > get_open_end(flash) + SECTOR_CELLS) {
-        open_run(flash, clock_id, second);
+        open_run(flash, clock_id, second, time_error);
+    }
+    if (clock_id == LINK_CLOCK_ID && get_open_end(flash) <= second) {
+        open_stream(flash, get_open_end(flash), second, time_error);
     }
     while (get_open_end(flash) <= second) {
         bool is_gap = get_open_end(flash) < second;
@@ -283,52 +345,36 @@ void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symb
     }
 }
 
-void record_rollback(Flash *flash, int64_t local_second) {
-    if (local_second > get_open_end(flash) + SECTOR_CELLS) {
-        /* A cell of no run stands for the missing samples. */
-        open_run(flash, flash->clock_id, local_second);
-        write_cell(flash, OVERWRITTEN);
-        flash->first_index = flash->next_index;
-        commit_head(flash);
-    }
-    while (get_open_end(flash) < local_second) {
-        write_cell(flash, OVERWRITTEN);
-        bool is_last = get_open_end(flash) == local_second;
-        if (is_last || flash->next_index % SECTOR_CELLS == 0) commit_head(flash);
-    }
-}
-
-void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_t link_second) {
+void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_t link_second,
+                   uint8_t time_error) {
+    if (flash->clock_id == LINK_CLOCK_ID) return;
     if (flash->clock_id == clock_id) {
-        stamp_samples_before(flash, flash->start, link_second - local_second);
+        stamp_samples_before(flash, flash->start, link_second - local_second, time_error);
         flash->start += link_second - local_second;
-        commit_link_run(flash);
-    } else if (flash->clock_id != LINK_CLOCK_ID) {
-        open_run(flash, LINK_CLOCK_ID, link_second);
+        commit_link_run(flash, time_error);
+    } else {
+        open_run(flash, LINK_CLOCK_ID, link_second, time_error);
     }
 }
 
-void stamp_samples_before(Flash *flash, int64_t end, int64_t shift_seconds) {
+void stamp_samples_before(Flash *flash, int64_t end, int64_t shift_seconds, uint8_t time_error) {
     if (flash->clock_id == LINK_CLOCK_ID) return;
     for (uint32_t index = find_unstamped_index(flash);;) {
         Run run = find_unstamped_run(flash, index, end);
-        if (run.start <= end && run.first_index > index) abandon_downtime(flash);
+        if (run.start <= end && run.first_index > index && !flash->abandoned_count) {
+            /* Cells of no run precede it, so its gap is OVERWRITTEN. */
+            flash->abandoned_count = 1;
+            commit_head(flash);
+        }
         if (!run.cell_count) return;
         index = run.first_index + run.cell_count;
         int64_t start = select_max(run.start + shift_seconds, flash->previous_end);
         int64_t count = select_max(run.start + shift_seconds + run.cell_count - start, 0);
         run = create_run(flash, start, index - (uint32_t)count, (uint32_t)count);
+        open_stream(flash, flash->previous_end, start - flash->abandoned_count, time_error);
         append_run(flash, run);
         commit_stamped_run(flash, run);
     }
-}
-
-void abandon_samples(Flash *flash, int64_t end) {
-    uint32_t end_index = flash->clock_id == LINK_CLOCK_ID ? 0 : count_abandoned_cells(flash, end);
-    if (!end_index) return;
-    skip_cells(flash, end_index);
-    commit_head(flash);
-    append_run(flash, (Run){NO_SECOND, 0, end_index, 0});
 }
 
 void unstamp_samples(Flash *flash, uint64_t clock_id, int64_t start, int64_t shift_seconds) {
@@ -341,12 +387,6 @@ void unstamp_samples(Flash *flash, uint64_t clock_id, int64_t start, int64_t shi
     flash->start = flash->previous_end - shift_seconds;
     flash->first_index += run.cell_count;
     flash->abandoned_count = 0;
-    commit_head(flash);
-}
-
-void abandon_downtime(Flash *flash) {
-    if (flash->abandoned_count) return;
-    flash->abandoned_count = 1;
     commit_head(flash);
 }
 
@@ -375,28 +415,6 @@ static bool has_missing_gap(const Flash *flash, const Run *run) {
     return true;
 }
 
-bool find_gap(const Flash *flash, int64_t second, Run *first) {
-    uint32_t slot_count = second < flash->previous_end ? count_slots(&flash->run_journal) : 0;
-    first->start = INT64_MAX;
-    for (int32_t slot = -1; slot < (int32_t)slot_count; slot++) {
-        Run run;
-        if (read_run(flash, slot, &run) && second < run.start && run.start < first->start &&
-            flash->next_index - run.first_index <= CAPACITY && has_missing_gap(flash, &run)) {
-            *first = run;
-        }
-    }
-    return first->start != INT64_MAX;
-}
-
-void abandon_gap(Flash *flash, const Run *run) {
-    if (run->start > flash->previous_end) {
-        abandon_downtime(flash);
-    } else {
-        append_run(flash, (Run){ABANDONED_GAP, run->start, 0, 0});
-        flash->cached_run = (Run){0};
-    }
-}
-
 /* The oldest second of `run` that the ring holds, or INT64_MAX if it holds none. */
 static int64_t get_retained_start(const Flash *flash, const Run *run) {
     int64_t excess = (int64_t)flash->next_index - CAPACITY - run->first_index;
@@ -412,35 +430,6 @@ int64_t find_oldest_second(const Flash *flash) {
         second = select_min(second, get_retained_start(flash, &run));
     }
     return second;
-}
-
-int64_t find_own_start(const Flash *flash) {
-    int64_t index = flash->inherited_count, second = get_next_second(flash);
-    if (!index) return flash->first_second;
-    int64_t overwritten_count = flash->next_index - index - CAPACITY;
-    if (overwritten_count > 0) return find_oldest_second(flash) - overwritten_count;
-    for (int32_t slot = -1; slot < (int32_t)count_slots(&flash->run_journal); slot++) {
-        Run run;
-        if (!read_run(flash, slot, &run) || index - run.first_index >= run.cell_count) continue;
-        second = select_min(second, run.start + select_max(0, index - run.first_index));
-    }
-    return second;
-}
-
-int64_t find_origin_end(const Flash *flash) {
-    uint32_t id_difference = flash->fork_point.series_id ^ flash->series_id;
-    int64_t end = NO_SECOND, oldest_index = (int64_t)flash->next_index - CAPACITY;
-    if (!id_difference || id_difference > UINT16_MAX) return end;
-    for (int32_t slot = -1; slot < (int32_t)count_slots(&flash->run_journal); slot++) {
-        Run run;
-        if (!read_run(flash, slot, &run)) continue;
-        int64_t count =
-            select_min(run.cell_count, (int64_t)flash->fork_point.cell_count - run.first_index);
-        if (count > 0 && run.first_index + count > oldest_index) {
-            end = select_max(end, run.start + count);
-        }
-    }
-    return end;
 }
 
 static bool covers_second(const Flash *flash, const Run *run, int64_t second) {

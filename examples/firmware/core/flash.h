@@ -3,33 +3,38 @@
 #define ROKSTAD_FLASH_H
 
 #include "journal.h"
+#include "link.h"
 #include "symbols.h"
 
 /* The sectors that the layout occupies. */
-#define FLASH_SECTOR_COUNT 693
+#define FLASH_SECTOR_COUNT 725
+/* The cells of a sector, and the longest gap that is stored as MISSING cells. */
+#define SECTOR_CELLS 496
 /* The limit of the link settings. */
 #define MAX_SETTINGS_BYTES 96
 /* The `clock_id` of link time. */
 #define LINK_CLOCK_ID 0
-/* Stands for a second that does not exist yet. */
-#define NO_SECOND INT64_MIN
+/* The width of the random number of a boot. */
+#define NONCE_BITS 24
 
 typedef struct {
     int64_t gap_start, start;
     uint32_t first_index, cell_count;
 } Run;
 
-/* The series id and the number of cells that a flash had when it was copied. */
 typedef struct {
-    uint32_t series_id, cell_count;
-} ForkPoint;
+    int64_t start;
+    uint32_t parent_id, nonce;
+    uint8_t time_error;
+} Stream;
 
 typedef struct {
-    Journal settings_journal, run_journal, head_journal;
-    uint32_t series_id;
-    /* The cells from before the flash was copied. A platform that detects copies sets these. */
-    uint32_t inherited_count;
-    ForkPoint fork_point;
+    Journal settings_journal, run_journal, head_journal, stream_journal;
+    /* `stream_id` is that of `stream`, the newest one, or 0 while no sample has link time. */
+    uint32_t series_id, boot_nonce, stream_id;
+    Stream stream;
+    /* Whether this boot has opened `stream`. */
+    bool is_stream_open;
     /* The fields of the head record. */
     uint32_t next_index, open_crc, first_index, abandoned_count;
     uint64_t clock_id;
@@ -50,29 +55,24 @@ typedef struct {
 } Block;
 
 /* Reads the link settings and returns their size. An erased chip gets the `new_series_id`. */
-size_t mount_flash(Flash *flash, uint32_t new_series_id, uint8_t *settings);
+size_t mount_flash(Flash *flash, uint32_t new_series_id, uint32_t boot_nonce, uint8_t *settings);
 void write_settings(Flash *flash, const uint8_t *settings, size_t size);
 
 /* Stores `symbol` at `second` of the clock `clock_id`, unless that second is already written. */
-void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symbol);
+void append_symbol(Flash *flash, uint64_t clock_id, int64_t second, int64_t symbol,
+                   uint8_t time_error);
 /* Gives link time to the newest samples. The seconds denote the time of the next sample. */
-void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_t link_second);
+void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_t link_second,
+                   uint8_t time_error);
 /* Gives the unstamped samples before `end` their local second plus `shift_seconds`. */
-void stamp_samples_before(Flash *flash, int64_t end, int64_t shift_seconds);
-/* Makes all seconds OVERWRITTEN in which the unstamped samples before `end` may have been taken. */
-void abandon_samples(Flash *flash, int64_t end);
+void stamp_samples_before(Flash *flash, int64_t end, int64_t shift_seconds, uint8_t time_error);
 /* Moves the open run's samples from the second `start` of `clock_id` back to that clock. */
 void unstamp_samples(Flash *flash, uint64_t clock_id, int64_t start, int64_t shift_seconds);
-/* Makes the seconds from the open run, of a local clock, to its `local_second` OVERWRITTEN. */
-void record_rollback(Flash *flash, int64_t local_second);
-/* Makes the gap before the open run OVERWRITTEN, not MISSING. */
-void abandon_downtime(Flash *flash);
-/* Finds the first run whose gap is MISSING and ends after `second`. Returns whether one exists. */
-bool find_gap(const Flash *flash, int64_t second, Run *first);
-/* Makes the gap of a result of `find_gap` OVERWRITTEN. */
-void abandon_gap(Flash *flash, const Run *run);
 
-Run get_open_run(const Flash *flash);
+uint32_t compute_stream_id(const Stream *stream);
+/* Reads the stream that precedes the newest by `depth`. Returns false if the journal lacks it. */
+bool find_stream(const Flash *flash, int32_t depth, Stream *stream);
+
 /* The second after the open run, on that run's clock. */
 int64_t get_open_end(const Flash *flash);
 
@@ -80,10 +80,6 @@ int64_t get_open_end(const Flash *flash);
 int64_t get_next_second(const Flash *flash);
 /* The second before which the ring has overwritten all. */
 int64_t find_oldest_second(const Flash *flash);
-/* The second of the first cell that is not inherited. */
-int64_t find_own_start(const Flash *flash);
-/* The second after the last sample that a copy holds of its former series, or NO_SECOND. */
-int64_t find_origin_end(const Flash *flash);
 int64_t read_symbol(const Block *block, int32_t index);
 
 #endif

@@ -8,6 +8,8 @@
 #define MAX_TRAILER_BYTES 3
 /* The length of the longest block, whatever the block length. */
 #define MAX_BLOCK_SECONDS 2400
+/* The length of the longest envelope. */
+#define MAX_ENVELOPE_SECONDS INT32_C(259200)
 /* The limit of the distance from a beacon's second to a block's start. */
 #define MAX_BLOCK_DISTANCE (INT64_C(1) << 35)
 
@@ -41,7 +43,7 @@ static uint8_t read_kind(GrantReader *reader) {
         reader->message_tag_bits = read_tag_bits(bits, MESSAGE_TAG_BITS);
         reader->syndrome_tag_bits = read_tag_bits(bits, SYNDROME_TAG_BITS);
     }
-    return (uint8_t)validate_field(bits, code, 0, GRANT_CLAIM);
+    return (uint8_t)validate_field(bits, code, 0, GRANT_BRANCH);
 }
 
 static int32_t get_min_grant_size(const Terms *terms) {
@@ -139,12 +141,28 @@ static void read_block_range(GrantReader *reader) {
     bits->is_malformed |= distance > MAX_BLOCK_DISTANCE;
 }
 
+static void read_envelope(GrantReader *reader) {
+    BitReader *bits = &reader->bits;
+    Grant *grant = &reader->grant;
+    int64_t beacon_second = reader->beacon->second;
+    grant->start = reader->envelope_start += read_signed(bits, 0);
+    int flags = read_unary(bits, 3);
+    grant->end = flags & 1 ? beacon_second - read_golomb(bits, 0) : grant->second;
+    grant->has_bounds = flags & 2;
+    grant->low = grant->has_bounds ? read_symbol_field(bits) : 0;
+    grant->high = grant->has_bounds ? read_symbol_field(bits) : -1;
+    validate_field(bits, grant->end - grant->start, 1, MAX_ENVELOPE_SECONDS);
+    int64_t distance = beacon_second - grant->start;
+    bits->is_malformed |= distance < 1 || distance > MAX_BLOCK_DISTANCE;
+}
+
 void start_grants(GrantReader *reader, const Provisioning *own, const Beacon *beacon) {
     *reader = (GrantReader){
         .bits = beacon->grants,
         .own = own,
         .beacon = beacon,
         .boundary = beacon->second - 7,
+        .envelope_start = beacon->second,
         .message_tag_bits = MESSAGE_TAG_BITS,
         .syndrome_tag_bits = SYNDROME_TAG_BITS,
         .grant.second = beacon->second,
@@ -166,11 +184,22 @@ bool read_grant(GrantReader *reader) {
     grant->second = beacon->second + validate_field(bits, offset, 0, GRANT_SECONDS - 1);
     read_terms(reader);
     if (has_block(&grant->terms)) read_block_range(reader);
-    if (grant->terms.kind == GRANT_FRAGMENT) {
-        /* Every body ends before the byte MAX_FIELD_VALUE. */
-        grant->fragment_index = (int32_t)select_min(read_golomb(bits, 4), MAX_FIELD_VALUE);
-    }
-    if (grant->terms.kind == GRANT_CALL) {
+    switch (grant->terms.kind) {
+    case GRANT_FRAGMENT:
+    case GRANT_STREAM:
+    case GRANT_IDENTITY:
+        /* No body has MAX_FIELD_VALUE bytes, and no journal that many streams. */
+        grant->parameter = (int32_t)select_min(
+            read_golomb(bits, grant->terms.kind == GRANT_FRAGMENT ? 4 : 0), MAX_FIELD_VALUE);
+        break;
+    case GRANT_BOUNDS:
+    case GRANT_BRANCH:
+        grant->parameter = (int32_t)read_unsigned(bits, SELECTOR_BITS);
+        break;
+    case GRANT_ENVELOPE:
+        read_envelope(reader);
+        break;
+    case GRANT_CALL:
         reader->remaining_call_count =
             validate_field(bits, read_golomb(bits, 0), 0, beacon->session.address_count);
     }

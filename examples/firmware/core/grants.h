@@ -8,12 +8,14 @@
 #define GRANT_SECONDS 16
 /* The length of the list of recent terms. */
 #define RECENT_TERMS_COUNT 6
+/* A grant selects a device by this many bits of its stream's id. */
+#define SELECTOR_BITS 16
 
 /* In the order of their codes. */
 typedef enum {
     GRANT_SYNDROME, GRANT_INCREMENT, GRANT_ADAPTIVE_SYNDROME, GRANT_CONTINUATION, GRANT_MESSAGE,
-    GRANT_FRAGMENT, GRANT_INTRODUCTION, GRANT_CALL, GRANT_NEWEST, GRANT_SERIES, GRANT_IDENTITY,
-    GRANT_RATE, GRANT_CLAIM,
+    GRANT_FRAGMENT, GRANT_INTRODUCTION, GRANT_CALL, GRANT_NEWEST, GRANT_STREAM, GRANT_IDENTITY,
+    GRANT_RATE, GRANT_CLAIM, GRANT_ENVELOPE, GRANT_BOUNDS = 15, GRANT_BRANCH,
 } GrantKind;
 
 /* A field that `kind` does not use is 0. `size` and `length` are those of the last use. */
@@ -24,28 +26,35 @@ typedef struct {
 } Terms;
 
 typedef struct {
-    /* The second of its cell, and the range of its block if it has one. */
+    /* The second of its cell, and the range of its block or envelope if it has one. */
     int64_t second, start, end;
+    /* The symbols outside which an envelope omits samples, if it `has_bounds`. */
+    int64_t low, high;
     Terms terms;
-    int32_t address, fragment_index;
+    /* `parameter` is a fragment's first byte, a reported stream's depth, or a selector. */
+    int32_t address, parameter;
+    bool has_bounds;
 } Grant;
 
 typedef struct {
     BitReader bits;
     const Provisioning *own;
     const Beacon *beacon;
-    /* The position's boundary, and the last range, whose length is 0 before the first. */
-    int64_t boundary, range_end;
+    /* The position's boundary, the last range, whose length is 0 before the first, and the start
+     * of the last envelope. */
+    int64_t boundary, range_end, envelope_start;
     int32_t range_length, rank, remaining_call_count;
     uint8_t message_tag_bits, syndrome_tag_bits, recent_count;
     Terms recent[RECENT_TERMS_COUNT];
     Grant grant;
 } GrantReader;
 
-static inline bool has_block(const Terms *terms) { return terms->kind <= GRANT_INTRODUCTION; }
+static inline bool has_block(const Terms *terms) {
+    return terms->kind <= GRANT_INTRODUCTION || terms->kind == GRANT_BRANCH;
+}
 
 static inline bool is_first_packet(const Terms *terms) {
-    return has_block(terms) && terms->tag_bits;
+    return terms->kind <= GRANT_INTRODUCTION && terms->tag_bits;
 }
 
 void start_grants(GrantReader *reader, const Provisioning *own, const Beacon *beacon);

@@ -66,6 +66,15 @@ bool recover_record(Journal *journal, uint8_t *record) {
     }
 }
 
+bool find_record(const Journal *journal, int32_t depth, uint8_t *record) {
+    uint32_t sequence;
+    for (uint32_t slot = 0; slot < count_slots(journal); slot++) {
+        if (!read_record(journal, slot, record, &sequence)) continue;
+        if ((int64_t)sequence + 1 + depth == journal->sequence) return true;
+    }
+    return false;
+}
+
 void append_record(Journal *journal, const uint8_t *record) {
     uint8_t copy[MAX_RECORD_BYTES + COPY_OVERHEAD_BYTES];
     uint32_t size = get_copy_size(journal), address = locate_slot(journal, journal->slot++);

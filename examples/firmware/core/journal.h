@@ -10,7 +10,8 @@
 #define CHECKSUM_MASK UINT32_C(0x7FFFFFFF)
 
 typedef struct {
-    uint8_t first_sector, sector_count, record_size;
+    uint16_t first_sector;
+    uint8_t sector_count, record_size;
     /* Of the next record. */
     uint32_t sequence, slot;
 } Journal;
@@ -24,6 +25,8 @@ uint32_t count_slots(const Journal *journal);
 bool read_record(const Journal *journal, uint32_t slot, uint8_t *record, uint32_t *sequence);
 /* Finds the next free slot, and reads the newest record. Returns false if there is none. */
 bool recover_record(Journal *journal, uint8_t *record);
+/* Reads the record that precedes the newest by `depth`. Returns false unless it is intact. */
+bool find_record(const Journal *journal, int32_t depth, uint8_t *record);
 void append_record(Journal *journal, const uint8_t *record);
 
 #endif

@@ -12,8 +12,10 @@
 #define MESSAGE_TAG_BITS 32
 /* The `tag_bits` that a syndrome codes as 0. */
 #define SYNDROME_TAG_BITS 40
-/* The size of `context(second)`. */
-#define CONTEXT_BYTES 32
+/* Stands for a second that does not exist. */
+#define NO_SECOND INT64_MIN
+/* The `time_error` of a time for which no bound is known. */
+#define UNKNOWN_TIME_ERROR 31
 
 /* It is constant, so it can stay in program memory. */
 typedef struct {
@@ -28,11 +30,12 @@ typedef struct {
     uint64_t epoch;
     int64_t generation;
     int32_t address_count;
+    uint8_t time_error;
 } Session;
 
 static inline bool are_equal_sessions(const Session *a, const Session *b) {
     return a->epoch == b->epoch && a->generation == b->generation &&
-           a->address_count == b->address_count;
+           a->address_count == b->address_count && a->time_error == b->time_error;
 }
 
 /* `tag_bits` is 0 for a packet without a tag. */
@@ -44,18 +47,13 @@ static inline int64_t compute_address(const Provisioning *own, int64_t end, int6
     return compute_modulo(end % length * own->stride + own->offset, length) + rank * length;
 }
 
-/* Writes the CONTEXT_BYTES of `context(second)`. */
-static inline void pack_context(uint8_t *bytes, const Session *session, int64_t second) {
-    bytes = store_big_endian(bytes, (uint64_t)second, 8);
-    bytes = store_big_endian(bytes, session->epoch, 8);
-    bytes = store_big_endian(bytes, (uint64_t)session->generation, 8);
-    store_big_endian(bytes, (uint64_t)session->address_count, 8);
-}
-
+/* Hashes `context(second)`. */
 static inline void hash_context(Blake2s *hash, const Session *session, int64_t second) {
-    uint8_t context[CONTEXT_BYTES];
-    pack_context(context, session, second);
-    hash_bytes(hash, context, sizeof context);
+    hash_integer(hash, (uint64_t)second, 8);
+    hash_integer(hash, session->epoch, 8);
+    hash_integer(hash, (uint64_t)session->generation, 8);
+    hash_integer(hash, session->time_error, 4);
+    hash_integer(hash, (uint64_t)session->address_count, 4);
 }
 
 #endif

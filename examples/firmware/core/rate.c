@@ -14,7 +14,6 @@ void write_rate(BitWriter *bits, const Rate *rate) {
     write_unsigned(bits, rate->standing.bias_group, 8);
     write_unsigned(bits, (uint64_t)rate->low, 64);
     write_unsigned(bits, (uint64_t)rate->high, 64);
-    write_unsigned(bits, rate->admission_id, 32);
 }
 
 void read_rate(BitReader *bits, Rate *rate) {
@@ -31,5 +30,4 @@ void read_rate(BitReader *bits, Rate *rate) {
     rate->standing.bias_group = (uint8_t)read_unsigned(bits, 8);
     rate->low = (int64_t)read_unsigned(bits, 64);
     rate->high = (int64_t)read_unsigned(bits, 64);
-    rate->admission_id = (uint32_t)read_unsigned(bits, 32);
 }

@@ -5,10 +5,10 @@
 #include "bits.h"
 
 /* The size of a serialized rate. */
-#define RATE_BYTES 55
+#define RATE_BYTES 51
 /* The value of an absent limit. */
 #define NO_LIMIT INT64_MIN
-/* The rate of a new flash and of a displaced sensor. */
+/* The rate of a new flash. */
 #define INITIAL_RATE ((Rate){.low = NO_LIMIT, .high = NO_LIMIT})
 
 /* All fields are 0 in a rate without a coding. */
@@ -30,7 +30,6 @@ typedef struct {
     int64_t counter, low, high;
     Coding coding;
     StandingGrant standing;
-    uint32_t admission_id;
 } Rate;
 
 void write_rate(BitWriter *bits, const Rate *rate);

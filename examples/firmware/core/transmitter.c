@@ -12,8 +12,7 @@
 /* The function `draw(second, divisor)`. */
 static int64_t draw_index(const Sensor *sensor, int64_t second, int64_t divisor) {
     Blake2s hash;
-    start_tag(&hash, sensor->own, &sensor->flash, "draw/5");
-    hash_integer(&hash, sensor->boot_id, 2);
+    start_tag(&hash, sensor->own, sensor->flash.stream_id, "draw/5");
     hash_integer(&hash, (uint64_t)second, 8);
     return (int64_t)finish_mac(&hash, 16) % divisor;
 }
@@ -51,41 +50,63 @@ static bool substitute_alert(Sensor *sensor, int64_t second, Slot slot) {
            send_alert(sensor, second, slot);
 }
 
-static bool is_displaced(const Sensor *sensor) {
-    return sensor->settings.admission == ADMISSION_DISPLACED;
+static Status get_status(Sensor *sensor) {
+    return (Status){&sensor->flash, &sensor->beacon, &sensor->settings.rate,
+                    is_unknown(get_admission(sensor))};
+}
+
+static void send_presence(Sensor *sensor, Slot slot) {
+    Status status = get_status(sensor);
+    sensor->uplink[0] = compute_presence(sensor->own, &status);
+    send_packet(sensor, slot, 1);
+}
+
+/* An unreported device sends this in place of a block. */
+static void send_restart(Sensor *sensor, int64_t second, Slot slot) {
+    int32_t size = encode_restart(sensor->own, &sensor->flash, second, start_packet(sensor, slot));
+    if (size) {
+        send_packet(sensor, slot, size);
+    } else {
+        send_presence(sensor, slot);
+    }
+}
+
+/* Returns the size of the full answer, or 0 if there is none. */
+static int32_t encode_answer(Sensor *sensor, const Grant *grant, BitWriter packet) {
+    const Provisioning *own = sensor->own;
+    Status status = get_status(sensor);
+    if (grant->terms.kind == GRANT_CLAIM) {
+        write_unsigned(&packet, (uint64_t)own->address, 16);
+        return pad_writer(&packet);
+    }
+    if (!has_block(&grant->terms)) {
+        return grant->terms.tag_bits ? encode_report(own, &status, grant, packet) : 0;
+    }
+    if (grant->start >= get_next_second(&sensor->flash)) return 0;
+    return encode_granted_block(own, &sensor->flash, grant, status.rate->counter, packet);
 }
 
 static void answer_grant(Sensor *sensor, const Grant *grant, Slot slot) {
-    const Provisioning *own = sensor->own;
-    const Terms *terms = &grant->terms;
-    const Rate *rate = &sensor->settings.rate;
-    if (has_block(terms) && is_withheld(sensor, grant->start, grant->end)) return;
-    if (is_first_packet(terms) && substitute_alert(sensor, grant->second, slot)) return;
-    Status status = {&sensor->flash, &sensor->beacon, rate, sensor->boot_id, is_displaced(sensor)};
-    BitWriter packet = start_packet(sensor, slot);
-    int32_t size = 0;
-    if (terms->kind == GRANT_CLAIM) {
-        write_unsigned(&packet, (uint64_t)own->address, 16);
-        size = pad_writer(&packet);
-    } else if (has_block(terms) && grant->start < get_next_second(&sensor->flash)) {
-        size = encode_granted_block(own, &sensor->flash, grant, rate->counter, packet);
-    } else if (!has_block(terms) && terms->tag_bits) {
-        size = encode_report(own, &status, terms, packet);
-    }
-    if (!size && (terms->tag_bits || terms->kind == GRANT_CALL)) {
-        sensor->uplink[size++] = compute_presence(own, &status);
-    }
-    send_packet(sensor, slot, size);
-}
-
-static bool should_answer(const Sensor *sensor, const Grant *grant) {
     int kind = grant->terms.kind;
-    bool is_own = grant->address == sensor->own->address;
-    if (kind == GRANT_CLAIM ? !is_displaced(sensor) : !is_own) return false;
-    if (!is_displaced(sensor) && kind != GRANT_IDENTITY) return true;
-    bool is_allowed =
-        kind == GRANT_CALL || kind == GRANT_SERIES || kind == GRANT_IDENTITY || kind == GRANT_CLAIM;
-    return is_allowed && draw_index(sensor, sensor->beacon.second, 2) == 0;
+    if (kind == GRANT_CLAIM ? !sensor->may_claim : grant->address != sensor->own->address) return;
+    Answer answer = choose_answer(get_admission(sensor), grant);
+    if (answer == ANSWER_NONE) return;
+    if (answer == ANSWER_HALF && draw_index(sensor, sensor->beacon.second, 2)) return;
+    if (is_first_packet(&grant->terms) && kind != GRANT_INTRODUCTION) {
+        if (answer == ANSWER_PRESENCE) {
+            send_restart(sensor, grant->second, slot);
+            return;
+        }
+        if (substitute_alert(sensor, grant->second, slot)) return;
+    }
+    BitWriter packet = start_packet(sensor, slot);
+    int32_t size = answer == ANSWER_PRESENCE ? 0 : encode_answer(sensor, grant, packet);
+    if (size) {
+        record_answer(&sensor->admission, kind);
+        send_packet(sensor, slot, size);
+    } else if (kind != GRANT_INCREMENT && kind != GRANT_FRAGMENT) {
+        send_presence(sensor, slot);
+    }
 }
 
 void transmit_answers(Sensor *sensor, int64_t second) {
@@ -96,7 +117,7 @@ void transmit_answers(Sensor *sensor, int64_t second) {
     for (start_grants(&reader, sensor->own, &sensor->beacon); read_grant(&reader);) {
         if (grant->second != second) continue;
         Slot slot = allocate_slot(sensor->own, &sensor->beacon, &cursors, grant);
-        if (is_usable(slot) && should_answer(sensor, grant)) answer_grant(sensor, grant, slot);
+        if (is_usable(slot)) answer_grant(sensor, grant, slot);
     }
 }
 
@@ -105,10 +126,13 @@ static void send_standing_packet(Sensor *sensor, int64_t second) {
     const Rate *rate = &sensor->settings.rate;
     Slot slot = find_standing_slot(own, &rate->standing, second);
     if (!is_usable(slot) || slot.size < get_min_size(rate->coding.tag_bits)) return;
-    if (is_withheld(sensor, second + 1 - own->block_length, second + 1)) return;
-    if (substitute_alert(sensor, second, slot)) return;
     Block block = {&sensor->flash, second + 1 - own->block_length, own->block_length, true};
     if (block.start >= get_next_second(&sensor->flash)) return;
+    if (sensor->admission.state == STATE_UNREPORTED) {
+        send_restart(sensor, second, slot);
+        return;
+    }
+    if (substitute_alert(sensor, second, slot)) return;
     int32_t bias = sensor->biases[rate->standing.bias_group];
     BitWriter packet = start_packet(sensor, slot);
     send_packet(sensor, slot, encode_block_packet(own, &block, rate, bias, NULL, packet));
@@ -127,6 +151,7 @@ static void send_contended_alert(Sensor *sensor, int64_t second) {
 
 void transmit_ungranted_packets(Sensor *sensor, int64_t second) {
     if (!sensor->clock.is_set || second > sensor->beacon.second + ALERT_TIMEOUT_SECONDS) return;
+    if (get_admission(sensor)->state == STATE_DISPLACED) return;
     if (sensor->lease_start <= second && second < sensor->lease_end) {
         send_standing_packet(sensor, second);
     }

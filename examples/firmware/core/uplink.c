@@ -1,6 +1,7 @@
 #include "uplink.h"
 
 #include "body.h"
+#include "envelope.h"
 #include "lane.h"
 
 /* The size of the longest report body. */
@@ -10,9 +11,12 @@
 /* A trailer states only a difference of a smaller magnitude. */
 #define TRAILER_LIMIT 16384
 
-void start_tag(Blake2s *hash, const Provisioning *own, const Flash *flash, const char *purpose) {
+/* What a flash has of a stream's parent. */
+enum { PARENT_NONE, PARENT_HELD, PARENT_OVERWRITTEN, PARENT_UNKNOWN };
+
+void start_tag(Blake2s *hash, const Provisioning *own, uint32_t stream_id, const char *purpose) {
     start_mac(hash, own->sensor_key, purpose);
-    hash_integer(hash, flash->series_id, 4);
+    hash_integer(hash, stream_id, 4);
 }
 
 static uint64_t derive_seed(const Provisioning *own, int64_t start) {
@@ -27,7 +31,7 @@ static uint64_t compute_block_tag(const Provisioning *own, const Block *block, c
     uint8_t rate_bytes[RATE_BYTES] = {0};
     write_rate(&(BitWriter){rate_bytes, RATE_BYTES, 0}, rate);
     Blake2s hash;
-    start_tag(&hash, own, block->flash, "block/5");
+    start_tag(&hash, own, block->flash->stream_id, "block/5");
     hash_integer(&hash, (uint64_t)block->start, 8);
     hash_bytes(&hash, rate_bytes, RATE_BYTES);
     for (int32_t index = 0; index < block->count; index++) {
@@ -97,6 +101,27 @@ static void write_trailer(BitWriter *packet, const Block *block, int64_t second)
     write_golomb(packet, code, 7);
 }
 
+static void write_stream(BitWriter *bits, const Stream *stream, int64_t second) {
+    write_unsigned(bits, stream->nonce, NONCE_BITS);
+    write_symbol_field(bits, second - stream->start);
+    write_golomb(bits, stream->time_error, 0);
+}
+
+/* Writes the header of the stream at `depth` relative to `second`. Returns its id, or 0. */
+static uint32_t write_stream_header(BitWriter *bits, const Flash *flash, int32_t depth,
+                                    int64_t second) {
+    Stream stream, previous;
+    if (!find_stream(flash, depth, &stream)) return 0;
+    int parent = !stream.parent_id                          ? PARENT_NONE
+                 : !find_stream(flash, depth + 1, &previous) ? PARENT_UNKNOWN
+                 : find_oldest_second(flash) < stream.start  ? PARENT_HELD
+                                                             : PARENT_OVERWRITTEN;
+    write_stream(bits, &stream, second);
+    write_unary(bits, parent, PARENT_UNKNOWN);
+    write_unsigned(bits, stream.parent_id, parent ? 32 : 0);
+    return compute_stream_id(&stream);
+}
+
 int32_t encode_granted_block(const Provisioning *own, Flash *flash, const Grant *grant,
                              int64_t counter, BitWriter packet) {
     const Terms *terms = &grant->terms;
@@ -112,7 +137,7 @@ int32_t encode_granted_block(const Provisioning *own, Flash *flash, const Grant 
         .activity_offset = terms->activity_offset,
     };
     if (terms->kind == GRANT_FRAGMENT) {
-        Window window = {packet.bytes, grant->fragment_index, packet.size};
+        Window window = {packet.bytes, grant->parameter, packet.size};
         int32_t remaining = encode_body(block, own->interval_seconds, window) - window.start;
         return (int32_t)select_max(select_min(remaining, packet.size), 1);
     }
@@ -122,11 +147,12 @@ int32_t encode_granted_block(const Provisioning *own, Flash *flash, const Grant 
         encode_lane(block, &rate.coding, seed, terms->lane, 8 * packet.size, end);
         return packet.size;
     }
-    if (terms->kind == GRANT_INTRODUCTION) write_unsigned(&packet, block->flash->series_id, 32);
+    if (terms->kind == GRANT_INTRODUCTION) write_stream_header(&packet, flash, 0, grant->end);
     if (terms->has_trailer) write_trailer(&packet, block, grant->second - 1);
     int32_t prefix_size = pad_writer(&packet);
     const Trailer *trailer = &(Trailer){grant->second - 1, packet.bytes, prefix_size};
     BitWriter rest = {packet.bytes + prefix_size, packet.size - prefix_size, 0};
+    if (rest.size < get_min_size(terms->tag_bits)) return 0;
     rate.coding.granted_size = rest.size;
     return prefix_size +
            encode_block_packet(own, block, &rate, 0, terms->has_trailer ? trailer : NULL, rest);
@@ -145,27 +171,6 @@ static void write_newest_reading(BitWriter *body, const Provisioning *own, Flash
     }
 }
 
-static void write_series(BitWriter *body, const Status *status, int64_t oldest_second) {
-    write_unsigned(body, status->flash->series_id, 32);
-    write_symbol_field(body, status->beacon->second - oldest_second);
-    write_symbol_field(body, oldest_second - find_own_start(status->flash));
-    write_unsigned(body, status->boot_id, 16);
-    write_unsigned(body, status->is_displaced, 1);
-}
-
-/* Appends the origin of a copy if the body then has at most `max_bits`. */
-static void append_origin(BitWriter *body, const Flash *flash, int64_t max_bits) {
-    int64_t end = find_origin_end(flash);
-    if (end == NO_SECOND) return;
-    int64_t gap_seconds = find_own_start(flash) - end;
-    uint8_t bytes[MAX_REPORT_BYTES] = {0};
-    BitWriter trial = {bytes, sizeof bytes, body->position + 16};
-    write_symbol_field(&trial, gap_seconds);
-    if (trial.position > max_bits) return;
-    write_unsigned(body, flash->fork_point.series_id ^ flash->series_id, 16);
-    write_symbol_field(body, gap_seconds);
-}
-
 static void write_rate_digest(BitWriter *body, const Rate *rate) {
     uint8_t rate_bytes[RATE_BYTES] = {0};
     write_rate(&(BitWriter){rate_bytes, RATE_BYTES, 0}, rate);
@@ -176,33 +181,49 @@ static void write_rate_digest(BitWriter *body, const Rate *rate) {
     write_unsigned(body, update_crc(0, rate_bytes, RATE_BYTES), 16);
 }
 
-static void write_report_body(BitWriter *body, const Provisioning *own, const Status *status,
-                              int kind) {
-    if (kind == GRANT_RATE) {
+/* Writes nothing if the report does not exist. Returns the stream id that its tag covers. */
+static uint32_t write_report_body(BitWriter *body, const Provisioning *own, const Status *status,
+                                  const Grant *grant) {
+    Flash *flash = status->flash;
+    int64_t second = status->beacon->second, oldest_second = find_oldest_second(flash);
+    bool has_samples = flash->first_second != NO_SECOND && oldest_second <= second;
+    switch (grant->terms.kind) {
+    case GRANT_STREAM:
+    case GRANT_IDENTITY:
+        return write_stream_header(body, flash, grant->parameter, second);
+    case GRANT_RATE:
         write_rate_digest(body, status->rate);
-        return;
+        break;
+    case GRANT_ENVELOPE:
+        if (grant->start < get_next_second(flash)) write_envelope(body, flash, grant);
+        break;
+    case GRANT_NEWEST:
+        if (has_samples) write_newest_reading(body, own, flash, second);
+        break;
+    case GRANT_BOUNDS:
+        if (!has_samples) break;
+        write_symbol_field(body, second - oldest_second);
+        write_symbol_field(body, oldest_second - flash->first_second);
     }
-    int64_t oldest_second = find_oldest_second(status->flash);
-    if (status->flash->first_second == NO_SECOND || oldest_second > status->beacon->second) return;
-    if (kind == GRANT_NEWEST) {
-        write_newest_reading(body, own, status->flash, status->beacon->second);
-    } else {
-        write_series(body, status, oldest_second);
-    }
+    return flash->stream_id;
 }
 
-int32_t encode_report(const Provisioning *own, const Status *status, const Terms *terms,
+int32_t encode_report(const Provisioning *own, const Status *status, const Grant *grant,
                       BitWriter packet) {
+    const Terms *terms = &grant->terms;
     uint8_t bytes[MAX_REPORT_BYTES] = {0};
     BitWriter body = {bytes, sizeof bytes, 0};
-    write_report_body(&body, own, status, terms->kind);
-    bool is_series = body.position && terms->kind != GRANT_RATE && terms->kind != GRANT_NEWEST;
-    if (is_series) append_origin(&body, status->flash, 8 * packet.size - terms->tag_bits);
+    uint32_t stream_id = write_report_body(&body, own, status, grant);
     int32_t size = (terms->tag_bits + body.position + 7) / 8, body_size = pad_writer(&body);
     Blake2s hash;
-    start_tag(&hash, own, status->flash, "report/5");
+    start_tag(&hash, own, stream_id, terms->kind == GRANT_ENVELOPE ? "extent/5" : "report/5");
     hash_context(&hash, &status->beacon->session, status->beacon->second);
-    hash_integer(&hash, terms->kind, 1);
+    if (terms->kind == GRANT_ENVELOPE) {
+        const int64_t request[] = {grant->start, grant->end, grant->low, grant->high};
+        for (int index = 0; index < 4; index++) hash_integer(&hash, (uint64_t)request[index], 8);
+    } else {
+        hash_integer(&hash, terms->kind, 1);
+    }
     hash_bytes(&hash, bytes, (size_t)body_size);
     write_unsigned(&packet, finish_mac(&hash, terms->tag_bits), terms->tag_bits);
     for (int32_t index = 0; index < body_size; index++) write_unsigned(&packet, bytes[index], 8);
@@ -212,13 +233,24 @@ int32_t encode_report(const Provisioning *own, const Status *status, const Terms
 int32_t encode_alert(const Provisioning *own, const Flash *flash, int64_t second, int64_t symbol,
                      int64_t age, BitWriter packet) {
     Blake2s hash;
-    start_tag(&hash, own, flash, "alert/5");
+    start_tag(&hash, own, flash->stream_id, "alert/5");
     hash_integer(&hash, (uint64_t)second, 8);
     hash_integer(&hash, (uint64_t)symbol, 8);
     write_unsigned(&packet, (uint64_t)own->address, 12);
     write_golomb(&packet, age, 2);
     write_unsigned(&packet, finish_mac(&hash, 40), 40);
     write_symbol_field(&packet, symbol);
+    return pad_writer(&packet) <= packet.size ? pad_writer(&packet) : 0;
+}
+
+int32_t encode_restart(const Provisioning *own, const Flash *flash, int64_t second,
+                       BitWriter packet) {
+    Blake2s hash;
+    start_tag(&hash, own, flash->stream_id, "boot/5");
+    hash_integer(&hash, (uint64_t)second, 8);
+    write_unsigned(&packet, (uint64_t)(MAX_ADDRESS_COUNT - 1 - own->address), 12);
+    write_unsigned(&packet, finish_mac(&hash, 40), 40);
+    write_stream(&packet, &flash->stream, second);
     return pad_writer(&packet) <= packet.size ? pad_writer(&packet) : 0;
 }
 
@@ -229,5 +261,5 @@ uint8_t compute_presence(const Provisioning *own, const Status *status) {
     start_mac(&hash, own->sensor_key, "next/5");
     hash_integer(&hash, (uint64_t)beacon_second, 8);
     hash_integer(&hash, (uint64_t)select_min(next_second, beacon_second), 8);
-    return (uint8_t)(finish_mac(&hash, 7) << 1 | status->is_displaced);
+    return (uint8_t)(finish_mac(&hash, 7) << 1 | status->is_unknown);
 }

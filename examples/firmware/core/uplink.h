@@ -10,12 +10,11 @@ typedef struct {
     Flash *flash;
     const Beacon *beacon;
     const Rate *rate;
-    uint16_t boot_id;
-    bool is_displaced;
+    bool is_unknown;
 } Status;
 
 /* Starts `TAG(purpose, ...)`. */
-void start_tag(Blake2s *hash, const Provisioning *own, const Flash *flash, const char *purpose);
+void start_tag(Blake2s *hash, const Provisioning *own, uint32_t stream_id, const char *purpose);
 
 /* The `size` bytes that state the reading of `second`. */
 typedef struct {
@@ -28,15 +27,19 @@ typedef struct {
  * bit count of an adaptive syndrome. */
 int32_t encode_block_packet(const Provisioning *own, const Block *block, const Rate *rate,
                             int32_t bias, const Trailer *trailer, BitWriter packet);
-/* The answer to a grant with a block. `counter` is that of the stored rate. */
+/* The answer to a grant with a block. `counter` is that of the stored rate. Returns 0 if an
+ * introduction does not fit. */
 int32_t encode_granted_block(const Provisioning *own, Flash *flash, const Grant *grant,
                              int64_t counter, BitWriter packet);
-/* Returns 0 if the report does not exist or does not fit. */
-int32_t encode_report(const Provisioning *own, const Status *status, const Terms *terms,
+/* Returns 0 if the report or envelope does not exist or does not fit. */
+int32_t encode_report(const Provisioning *own, const Status *status, const Grant *grant,
                       BitWriter packet);
 /* Returns 0 if the alert does not fit. */
 int32_t encode_alert(const Provisioning *own, const Flash *flash, int64_t second, int64_t symbol,
                      int64_t age, BitWriter packet);
+/* The restart report for a cell in `second`. Returns 0 if it does not fit. */
+int32_t encode_restart(const Provisioning *own, const Flash *flash, int64_t second,
+                       BitWriter packet);
 uint8_t compute_presence(const Provisioning *own, const Status *status);
 
 #endif

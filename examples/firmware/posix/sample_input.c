@@ -9,7 +9,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "udp_radio.h"
+#include "machine.h"
 
 /* More lines than a pipe holds come from a recording. */
 #define MAX_POLL_LINES 65536
@@ -20,9 +20,9 @@
 /* The arrivals that can wait for a stalled flash: those of 54 minutes or more. */
 #define MAX_ARRIVALS 65536
 
-/* The newest line of a poll, with the time of the poll before. */
+/* The newest line of a poll, and the times between which it arrived. */
 typedef struct {
-    int64_t time_us;
+    int64_t time_us, latest_us;
     double value;
 } Arrival;
 
@@ -32,7 +32,6 @@ static struct {
     int64_t poll_us, first_line_us, last_line_us, line_count, first_arrival, next_arrival;
     Arrival arrivals[MAX_ARRIVALS];
 } input;
-static int64_t sample_arrival_us = INT64_MAX;
 
 static bool is_recording(void) {
     struct stat status;
@@ -64,7 +63,7 @@ static void poll_input(void) {
     if (input.has_ended) return;
     double value = NAN;
     int64_t previous_us = input.poll_us, count = 0;
-    input.poll_us = read_monotonic_us();
+    input.poll_us = read_local_us();
     while (count <= MAX_POLL_LINES && read_line(&value)) count++;
     if (count) {
         if (!input.line_count) input.first_line_us = input.poll_us;
@@ -72,8 +71,10 @@ static void poll_input(void) {
         input.last_line_us = input.poll_us;
     }
     bool has_room = input.next_arrival - input.first_arrival < MAX_ARRIVALS;
-    if (count && has_room && read_monotonic_us() - previous_us <= MAX_INPUT_DELAY_US) {
-        input.arrivals[input.next_arrival++ % MAX_ARRIVALS] = (Arrival){previous_us, value};
+    int64_t read_us = read_local_us();
+    if (count && has_room && read_us - previous_us <= MAX_INPUT_DELAY_US) {
+        Arrival arrival = {previous_us, read_us, value};
+        input.arrivals[input.next_arrival++ % MAX_ARRIVALS] = arrival;
     }
     bool is_burst = input.line_count && input.last_line_us - input.first_line_us < MICROSECONDS;
     if (count > MAX_POLL_LINES || (input.has_ended && is_burst)) {
@@ -98,14 +99,8 @@ void start_input(void) {
     }
 }
 
-void poll_input_now(void) {
-    if (is_recording()) return;
-    pthread_mutex_lock(&mutex);
-    poll_input();
-    pthread_mutex_unlock(&mutex);
-}
-
-bool read_sample(int64_t sample_us, int64_t until_us, double *value) {
+bool read_sample(int64_t sample_us, int64_t until_us, double *value, Offset *offset) {
+    *offset = (Offset){0, 0};
     if (is_recording()) return read_line(value);
     pthread_mutex_lock(&mutex);
     poll_input();
@@ -113,14 +108,12 @@ bool read_sample(int64_t sample_us, int64_t until_us, double *value) {
     int64_t distance_us = INT64_MAX;
     for (*value = NAN; input.first_arrival < input.next_arrival; input.first_arrival++) {
         Arrival arrival = input.arrivals[input.first_arrival % MAX_ARRIVALS];
-        if (arrival.time_us > until_us) break;
+        if (arrival.latest_us > until_us) break;
         if (compute_magnitude(arrival.time_us - sample_us) >= distance_us) continue;
         distance_us = compute_magnitude(arrival.time_us - sample_us);
         *value = arrival.value;
-        sample_arrival_us = arrival.time_us;
+        *offset = (Offset){arrival.time_us - sample_us, arrival.latest_us - sample_us};
     }
     pthread_mutex_unlock(&mutex);
     return has_input;
 }
-
-int64_t get_arrival_us(void) { return sample_arrival_us; }
