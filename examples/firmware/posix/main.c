@@ -15,8 +15,6 @@
 #define POLL_INTERVAL_MS 20
 /* A sample's input ends this long after its time, and so begins 0.6 s before it. */
 #define INPUT_MARGIN_US 400000
-/* The delay from then to the subscription. */
-#define SUBSCRIPTION_DELAY_US 50000
 
 typedef struct {
     Sensor sensor;
@@ -29,7 +27,7 @@ typedef struct {
 } Host;
 
 static int64_t get_due_time(const Host *host) {
-    return get_sample_time(&host->timeline) + INPUT_MARGIN_US + SUBSCRIPTION_DELAY_US;
+    return get_sample_time(&host->timeline) + INPUT_MARGIN_US;
 }
 
 static bool is_round_trip_over(const Host *host, int64_t now_us) {

@@ -67,8 +67,8 @@ class GatewayClock:
             clock_id=derive_clock_id(),
             saved=_read_state(path),
         )
-        # When enough nodes last replied, the last check began, and the state was last saved.
-        self._quorum_us = self._check_us = self._save_us = now_us
+        # When enough nodes last replied, and when the state was last saved.
+        self._quorum_us = self._save_us = now_us
         # The `step_count` and the `time_error` of the gateway's session.
         self._session_state = 0, 0
         self._fast_peers: set[str] = set()
@@ -85,17 +85,11 @@ class GatewayClock:
     def record_sensor_time(self, link_us: int) -> None:
         self.link_time.record_sensor_time(link_us, now_us=self._read_local_us())
 
-    def is_checked(self, max_age_us: int) -> bool:
-        """Return whether a completed `check_time` began at most `max_age_us` ago."""
-        return self._read_local_us() - self._check_us <= max_age_us
-
     async def check_time(self) -> None:
         """Hold a vote if a machine nearby shows that this one has paused since the last vote."""
-        start_us = self._read_local_us()
         samples = await self._query_peers(list(self._fast_peers), _CHECK_TIMEOUT_US)
         if any(each and self.link_time.is_behind(each) for each in samples.values()):
             await self._hold_vote()
-        self._check_us = start_us
 
     async def _poll_clock(self) -> None:
         while True:

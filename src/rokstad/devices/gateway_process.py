@@ -23,9 +23,8 @@ from rokstad.protocol.link import MICROSECONDS, Packet
 
 # A packet that ends late in a second has this long to cross the local network.
 _TICK_DELAY_US = 50_000
-# A sensor subscribes at least this long after its sample's input, so a check of link time that
-# began this much earlier still covers the sample.
-_MAX_CHECK_AGE_US = 50_000
+# The least interval between two checks of link time. Its subscriptions share the next one.
+_CHECK_INTERVAL_SECONDS = 0.05
 # The interval between log entries with the counters.
 _LOG_INTERVAL_SECONDS = 60
 _logger = structlog.get_logger()
@@ -89,9 +88,7 @@ class _UdpGateway(asyncio.DatagramProtocol):
         if subscription := self._radio.receive_datagram(data, address, now_us=now_us):
             if subscription.link_us:
                 self._clock.record_sensor_time(subscription.link_us)
-            if self._clock.is_checked(_MAX_CHECK_AGE_US):
-                self._send_reply(subscription, address)
-            elif now_us is not None:
+            if now_us is not None:
                 self._subscriptions[address] = subscription
                 self._subscription_event.set()
 
@@ -104,6 +101,7 @@ class _UdpGateway(asyncio.DatagramProtocol):
             await self._clock.check_time()
             for address, subscription in subscriptions.items():
                 self._send_reply(subscription, address)
+            await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
 
     def _send_reply(self, subscription: Subscription, address: SocketAddress) -> None:
         if (now_us := self._clock.read_time()) is not None:

@@ -33,8 +33,8 @@ from rokstad.sensor.provisioning import Provisioning
 _MAX_PENDING_BEACONS = 64
 # A sample's input ends this long after its time, and so begins 0.6 s before it.
 _INPUT_MARGIN_US = 400_000
-# The delays from then to the subscription, over which the sensors of a link spread.
-_SUBSCRIPTION_DELAYS_US = range(50_000, 100_000)
+# The sensors of a link spread their subscriptions over this long from then.
+_MAX_SUBSCRIPTION_DELAY_US = 50_000
 # A subscription is repeated at this interval, until it has a reply or the timeout.
 _RETRY_INTERVAL_US = 100_000
 _REPLY_TIMEOUT_US = 400_000
@@ -63,7 +63,7 @@ class SensorHost:
         self._flash, self._read_sample, self._rng = flash, read_sample, rng
         self._key = derive_datagram_key(provisioning.beacon_key)
         self._airtime = Airtime(provisioning.budget)
-        self._subscription_delay_us = rng.choice(_SUBSCRIPTION_DELAYS_US)
+        self._subscription_delay_us = rng.randrange(1, _MAX_SUBSCRIPTION_DELAY_US)
         self._beacons: deque[Packet] = deque(maxlen=_MAX_PENDING_BEACONS)
         # The times of the newest round trip's first and last subscription, and of each by nonce.
         self._first_sent_us = self._last_sent_us = now_us
