@@ -27,7 +27,9 @@ from rokstad.node.control.configuration_store import ConfigurationStore
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.radio_profiles import RADIO_PROFILES
 from rokstad.protocol.rates import Epoch
+from rokstad.protocol.records import Stream
 from rokstad.sensor.provisioning import provision_sensors
+from rokstad.series.branches import record_local_streams
 from rokstad.storage.store import Store
 from tests.release import workload
 from tests.support.delivery import DeliveryHarness, create_block
@@ -83,8 +85,11 @@ def collect_backlogs(harness, config, flashes, is_rate_table_complete):
         if (second := now_us // MICROSECONDS) > radio.second:
             step = collector.advance(second, radio.drain_arrivals(second))
             if step.records:
-                harness.commit_records(LINK, *step.records)
-                collector.confirm_records(step.records)
+                records = [each for each in step.records if type(each) is not Stream]
+                harness.commit_records(LINK, *records)
+                branches = record_local_streams(harness.summaries[LINK], step.records)
+                harness.commit_records(LINK, *branches)
+                collector.confirm_records([*records, *branches])
             for beacon in step.beacons:
                 downlinks += radio.address_beacon(beacon, now_us=now_us)
         for address, host in enumerate(hosts):

@@ -305,7 +305,10 @@ class Scheduler:
         return any(
             first <= other.end and other < block
             for row in self.table.rows
-            if row.blocks and self._kinds[row.address] == kind and not row.is_weak
+            if row.blocks
+            and row.answer_count
+            and self._kinds[row.address] == kind
+            and not row.is_weak
             for other in row.blocks
         )
 
