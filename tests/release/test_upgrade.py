@@ -10,11 +10,12 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.settings import AlarmSettings
-from rokstad.codec.quantizer import ERROR_BOUND
+from rokstad.codec.quantizer import ERROR_BOUND, MISSING
 from rokstad.collector.link import LinkCollector
 from rokstad.delivery.cursor import decode_cursor
 from rokstad.delivery.selection import Catalog
@@ -125,10 +126,10 @@ def test_backlogs_are_collected_and_the_old_cursor_resumes(
                 random.Random(sensor.address),
             )
             flashes.append(stack.enter_context(open_flash(path, installation, rng)))
-        # The replaced device at address 2 has no backlog left, so no block introduces its series.
+        # The replaced device at address 2 has no sample left to send.
         bounds = flashes[2].bounds
         values = [samples["replaced", second] for second in range(*bounds)]
-        values += [None] * (config.sensors[2].valid_until - bounds.next_second)
+        flashes[2].append_symbols(config.sensors[2].valid_until - 1, np.array([MISSING]))
         harness.commit_records(LINK, create_block(2, bounds.first_second, values))
         assert collect_backlogs(harness, config, flashes, is_rate_table_complete) == []
 

@@ -163,7 +163,7 @@ class SimulatedCluster:
             state, covered = node.get_replica_state(link), node.store.get_summary(link).covered
             if state != ("recovered" if is_member else None):
                 return f"{link} is {state} on {name}"
-            if covered != (owned.summary.covered if is_member else {}):
+            if covered != (owned.view.stored.covered if is_member else {}):
                 return f"{link} has other blocks on {name}"
         return None
 

@@ -191,8 +191,10 @@ class EdgeSite(Site):
                     packet.payload, key, scheduler.rotation, second, scheduler.session
                 ):
                     self.edge_beacon_count += 1
-                    kinds = set(map(type, decoded.announcements))
-                    assert not kinds & {beacon.RateCommand, beacon.Acknowledgement}, decoded
+                    for item in decoded.announcements:
+                        assert type(item) is not beacon.RateCommand, decoded
+                        assert getattr(item, "until", None) is None, decoded
+                        assert getattr(item, "is_provisional", True), decoded
 
     def flush_output(self):
         super().flush_output()

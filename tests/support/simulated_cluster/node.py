@@ -247,7 +247,9 @@ class SimulatedNode(Process):
     def _handle_event(self, event: events.Event) -> None:
         match event:
             case events.OwnershipStarted():
-                self.sources[event.link] = LinkSource(event.owned.summary, event.owned.sensors)
+                self.sources[event.link] = LinkSource(
+                    event.owned.summary, event.owned.sensors, event.owned.view
+                )
             case events.OwnershipEnded():
                 del self.sources[event.link]
             case events.SensorsEdited():
