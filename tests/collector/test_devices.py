@@ -111,6 +111,16 @@ def test_flash_that_lacks_collected_seconds_is_stored_apart(is_restored, max_pac
     rival.assert_acknowledged_samples_are_stored(740)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clone has the same stream")
+def test_clone_of_a_running_sensor_is_stored_apart():
+    run = LinkRun(create_values(3, 600), max_age=20).run_until(200)
+    device = run.field.devices[0]
+    device.take_samples(run.field._probes, run.field.second)
+    rival = Rival(run)
+    rival.sensor, rival.flash = copy.deepcopy((device.sensor, device.flash))
+    assert run.run_until(500).collector.list_duplicate_addresses() == [0]
+
+
 def test_moved_flash_continues_the_series_with_its_backlog():
     run = LinkRun(create_values(3, 600), max_age=20).run_until(100)
     run.field.devices[0].reboot(START + 9999)
