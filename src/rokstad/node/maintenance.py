@@ -132,6 +132,7 @@ class MaintenanceService:
         needed = [
             envelope
             for sensor in owned.sensors
+            if sensor.address in owned.summary.envelopes
             for envelope in list_needed_envelopes(StoredSeries(sensor, owned.summary))
         ]
         if value := plan_obsolescence(owned.summary, needed):

@@ -11,7 +11,16 @@ import msgspec
 from rokstad.collector.link import LinkCollector
 from rokstad.ownership import worker_messages as messages
 from rokstad.prediction.neighbourhood import Neighbourhood
-from rokstad.protocol.records import Block, LostRange, RateRecord, Record, SeriesStart, StateRecord
+from rokstad.protocol.records import (
+    Block,
+    Envelope,
+    LostRange,
+    NewestReading,
+    RateRecord,
+    Record,
+    SeriesStart,
+    StateRecord,
+)
 from rokstad.storage.batches import pack_records
 
 _Request = TypeVar("_Request")
@@ -31,7 +40,8 @@ def is_urgent_record(record: Record) -> bool:
     if type(record) is Block:
         # A critical reading is a block of its own.
         return record.end - record.start == 1
-    return type(record) not in (RateRecord, SeriesStart, StateRecord)
+    # A newest reading or an envelope without such a block is of a backlog, and so already late.
+    return type(record) not in (RateRecord, SeriesStart, StateRecord, NewestReading, Envelope)
 
 
 @dataclass(slots=True)
