@@ -278,3 +278,28 @@ def test_short_excursion_after_a_gap_is_no_peak_of_the_persistent_alarm_before_i
     for start, values in (0, [15, 15, 15]), (4, [50, 0]), (3, [0]):
         harness.add_values(start, values)
     assert [alarm.peak.second for alarm in harness.get_open_alarms()] == [0]
+
+
+@pytest.mark.parametrize("persistence_seconds", [0, 2])
+def test_old_lost_ranges_leave_the_checkpoint(persistence_seconds):
+    options = {"persistence_seconds": persistence_seconds}
+    rules = [
+        LimitRule(name="r", high=10, **options),
+        RateOfChangeRule(name="c", max_change=50, window_seconds=2, **options),
+    ]
+    harness, day = MonitorHarness(rules), 86_400
+    harness.series_starts[0], harness.lost[0] = 0, []
+    for index in range(300):
+        # Each excursion spans a gap.
+        harness.add_values(index * day, [20, 20, 0, 0, 20, 20])
+        harness.lost[0].append((index * day + 6, (index + 1) * day))
+        if index == 200:
+            harness.lost[0].pop()
+    progress = harness.state.progress
+    assert len(progress.evaluated[0]) <= 63 and len(progress.compared[0].ranges) <= 63
+    assert len(progress.boundaries[0]["high"].by_start) <= 63
+    [alarm] = harness.get_open_alarms()
+    assert alarm.occurrence_count == 301
+    # A gap that is not lost is still evaluated.
+    harness.add_values(200 * day + 6, [0])
+    assert harness.get_open_alarms()[0].occurrence_count == 302

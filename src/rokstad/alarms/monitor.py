@@ -18,17 +18,22 @@ from rokstad.alarms.state_transfers import SeriesTransfers
 from rokstad.alarms.triggers import compute_critical_indices
 from rokstad.alarms.values import ValueEvaluator
 from rokstad.codec.packing import unpack_symbols
-from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
+from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.records import Envelope, NewestReading, SymbolRecord
 from rokstad.protocol.value_batches import ValueBatch, ValueRecord, decode_blocks
 from rokstad.series.continuity import StoredRanges
 from rokstad.series.register import has_end, has_ended, list_boundaries
-from rokstad.storage.coverage import SensorRange
+from rokstad.series.stored import intersect_ranges
+from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, SensorRange
 
 # For this long, a new owner waits for link time before the wall clock ends an installation.
 _LINK_TIME_TIMEOUT_SECONDS = 5
 # The seconds before a repeated crossing that are fetched at a time. One urgent block holds them.
 _RECOVERY_SECONDS = 4
+# Lost seconds are forgotten at this age, twice that of an edge's oldest reading. Otherwise each
+# would stay in the checkpoint. The link's gaps are checked for that at the second interval.
+_SETTLED_SECONDS = 60 * 86_400
+_SETTLING_INTERVAL_SECONDS = 86_400
 
 
 class LinkMonitor:
@@ -52,7 +57,7 @@ class LinkMonitor:
         # The link time of the last check, and the wall-clock time of the first without one.
         self._second: int | None = None
         self._first_wall_second: int | None = None
-        self._max_age = max_age
+        self._max_age, self._settling_second = max_age, MIN_SECOND
         # The newest block of one second, as which a critical crossing arrives, by address.
         self._alert_seconds: dict[int, int] = {}
         self.apply_update(update, series_starts=series_starts, now=now)
@@ -92,7 +97,8 @@ class LinkMonitor:
     def find_unevaluated_ranges(self, covered: Mapping[int, list[Range]]) -> Iterator[SensorRange]:
         """Yield the `covered` ranges, by address, whose readings or changes are unevaluated."""
         for address, ranges in covered.items():
-            pending = subtract_ranges(ranges, self._progress.evaluated.get(address, []))
+            gaps = find_gaps(self._progress.evaluated.get(address, ()), MIN_SECOND, MAX_SECOND)
+            pending = intersect_ranges(ranges, gaps)
             if pairing := self._values.pairings.get(address):
                 for start, end in pairing.find_uncompared_ranges(covered):
                     add_range(pending, start, end)
@@ -163,6 +169,9 @@ class LinkMonitor:
         self._replace_newest_readings(newest_readings, blocks)
         self._retain_newest_readings(newest_readings, blocks)
         self._update_service(max(blocks[-1].end, self._update.second), now)
+        if (second := blocks[-1].end) >= self._settling_second:
+            self._settling_second = second + _SETTLING_INTERVAL_SECONDS
+            self._values.settle_lost_ranges(second - _SETTLED_SECONDS)
 
     def evaluate_batch(self, batch: ValueBatch, *, now: float) -> None:
         """Check the validity, the limits and the silence in the new seconds of `batch`.
@@ -177,7 +186,13 @@ class LinkMonitor:
         for address, run_start, run_end, offset in zip(*batch[:4], strict=True):
             health.observe_newest_end(run_end)
             evaluated = progress.evaluated.setdefault(address, [])
-            if address not in special_addresses and evaluated and evaluated[-1][1] == run_start:
+            has_boundaries = address in progress.boundaries
+            if (
+                address not in special_addresses
+                and evaluated
+                and evaluated[-1][1] == run_start
+                and (not has_boundaries or self._values.is_clear_at_end(address))
+            ):
                 evaluated[-1] = evaluated[-1][0], run_end
                 health.observe_delivery()
                 continue
@@ -195,7 +210,7 @@ class LinkMonitor:
                     or self._state.table.is_active(address, "no_data")
                 ):
                     health.observe_values(address, start, values, now=now)
-                if address in abnormal_addresses:
+                if has_boundaries or address in abnormal_addresses:
                     self._values.evaluate_readings(address, start, values, now=now)
 
     def create_screen(self) -> RecordScreen:
@@ -203,7 +218,7 @@ class LinkMonitor:
         if self._health.is_link_alarmed():
             return RecordScreen()
         watched_addresses = self._values.find_watched_addresses() | self._ending_addresses
-        return RecordScreen(self._values.symbol_ranges, watched_addresses)
+        return RecordScreen(self._values.symbol_ranges, watched_addresses, self._values.is_late)
 
     def get_timeout_second(self) -> float:
         """Return a link time before which `check_timeouts` raises nothing, and begins nothing."""

@@ -4,7 +4,7 @@ It runs for every commit, in a process that has just woken up. There a NumPy cal
 times as much as a compiled call without arrays, so it compares symbols and decodes nothing.
 """
 
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -13,16 +13,18 @@ import numpy as np
 from rokstad.codec.packing import find_symbol_range
 from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, reconstruct_values
 from rokstad.protocol.records import Block, Envelope, NewestReading, Record
+from rokstad.protocol.value_batches import ValueRecord
 
 
 class RecordScreen(NamedTuple):
     """`symbol_ranges` has the least and the greatest normal symbol of each address.
 
-    At one of `watched_addresses`, a normal symbol can cause an event too.
+    At one of `watched_addresses`, or if its record `is_late`, a normal symbol can matter too.
     """
 
     symbol_ranges: Sequence[tuple[int, int]] = ()
     watched_addresses: Container[int] = ()
+    is_late: Callable[[ValueRecord], bool] = lambda _: True
 
     def may_cause_event(self, records: Iterable[Record]) -> bool:
         for record in records:
@@ -37,7 +39,8 @@ class RecordScreen(NamedTuple):
             address = record.stream_id
             if address >= len(self.symbol_ranges) or address in self.watched_addresses:
                 return True
-            if minimum < self.symbol_ranges[address][0] or maximum > self.symbol_ranges[address][1]:
+            low, high = self.symbol_ranges[address]
+            if minimum < low or maximum > high or self.is_late(record):
                 return True
         return False
 

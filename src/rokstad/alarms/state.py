@@ -21,7 +21,7 @@ from rokstad.alarms.moves import Predecessor
 from rokstad.alarms.persistence import Run
 from rokstad.alarms.shelves import SeriesShelves
 from rokstad.alarms.table import AlarmTable
-from rokstad.protocol.ranges import Range
+from rokstad.protocol.ranges import Range, add_range
 from rokstad.protocol.records import NewestReading, Revision
 from rokstad.storage.coverage import MIN_SECOND
 
@@ -117,6 +117,18 @@ class Progress(msgspec.Struct, array_like=True):
         self._forget_second(address, previous, self.evaluated[address])
         if compared := self.compared.get(address):
             self._forget_second(address, previous, compared.ranges)
+
+    def fill_gap(self, address: int, ranges: list[Range], gap: Range) -> None:
+        """Join two of the evaluated or the compared `ranges` over a `gap` without readings."""
+        add_range(ranges, *gap)
+        by_condition = self.boundaries.get(address, {})
+        for condition, boundaries in list(by_condition.items()):
+            if self.get_ranges(address, condition) is ranges:
+                boundaries.insert_range(ranges, *gap, None)
+                if not boundaries.by_start:
+                    del by_condition[condition]
+        if not by_condition:
+            self.boundaries.pop(address, None)
 
     def _forget_second(self, address: int, second: int, ranges: list[Range]) -> None:
         index = bisect_left(ranges, (second, second + 1))

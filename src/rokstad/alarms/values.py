@@ -36,7 +36,7 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
 from rokstad.protocol.records import Block, Envelope, SymbolRecord
 from rokstad.protocol.validity import get_validity
-from rokstad.protocol.value_batches import ValueBatch
+from rokstad.protocol.value_batches import ValueBatch, ValueRecord
 from rokstad.series.continuity import StoredRanges
 from rokstad.series.register import find_installation
 
@@ -75,8 +75,20 @@ class ValueEvaluator:
             and address not in update.state.predecessors
             and sensors[address].interval_seconds == 1
         }
+        self._paired_addresses = self.rate_triggers.keys() - self._recent_extremes.keys()
         # See `RecordScreen`.
         self.symbol_ranges = [self._compute_symbol_range(each.address) for each in sensors]
+
+    def is_clear_at_end(self, address: int) -> bool:
+        """Return whether the newest range has cleared every condition, as normal values do."""
+        progress = self._progress
+        for condition, boundaries in progress.boundaries.get(address, {}).items():
+            boundary = boundaries.find_boundary(progress.get_ranges(address, condition)[-1:])
+            if boundary is None or boundary.is_raised_at_end:
+                return False
+        end = progress.evaluated[address][-1][1]
+        by_condition = progress.runs.get(address, {})
+        return not any(runs and runs[-1].end >= end for runs in by_condition.values())
 
     def is_steady(self, block: SymbolRecord) -> bool:
         """Return whether the changes of `block` are known to neither raise nor clear anything."""
@@ -87,8 +99,7 @@ class ValueEvaluator:
         return (
             bool(ranges)
             and ranges[-1][1] == block.start == self._progress.evaluated[address][-1][1]
-            and "rate_of_change" not in self._progress.boundaries.get(address, ())
-            and not self._progress.runs.get(address, {}).get("rate_of_change")
+            and self.is_clear_at_end(address)
             and not self._table.is_active(address, "rate_of_change")
             and recent.is_steady(block)
         )
@@ -110,27 +121,29 @@ class ValueEvaluator:
         return addresses
 
     def find_abnormal_addresses(self, batch: ValueBatch) -> set[int]:
-        """Return a superset of the addresses for which `batch` can matter."""
-        table, ranges = self._table, self._normal_ranges
+        """Return a superset of the addresses at which `batch` matters without a boundary."""
+        ranges = self._normal_ranges
         extremes = zip(batch.indices, batch.compute_extremes(), strict=True)
         addresses = {
             address
             for address, (minimum, maximum, nan_count) in extremes
             if nan_count or minimum <= ranges[address][0] or maximum >= ranges[address][1]
         }
-        addresses.update(self._progress.boundaries, table.estimated_addresses)
-        addresses.update(self._list_alarmed_addresses())
+        addresses.update(self._table.estimated_addresses, self._list_alarmed_addresses())
+        addresses.update(e for e in self._progress.boundaries if len(self._series[e]) > 1)
         return self._expand_to_series(addresses)
 
     def find_watched_addresses(self) -> set[int]:
         """Return the addresses at which a value within its normal range can cause an event."""
-        evaluated = self._progress.evaluated
-        addresses = {each for each in self._progress.boundaries if len(evaluated.get(each, ())) > 1}
-        addresses.update(self._list_alarmed_addresses())
-        for address in self.rate_triggers:
-            if address not in self._recent_extremes or len(evaluated.get(address, ())) > 1:
-                addresses.add(address)
-        return self._expand_to_series(addresses)
+        return self._expand_to_series({*self._list_alarmed_addresses(), *self._paired_addresses})
+
+    def is_late(self, record: ValueRecord) -> bool:
+        """Return whether `record` precedes readings whose occurrences a normal value can change."""
+        address, progress = record.stream_id, self._progress
+        if address not in progress.boundaries and address not in self.rate_triggers:
+            return False
+        ranges = progress.evaluated.get(address)
+        return not ranges or record.start < ranges[-1][1]
 
     def _compute_symbol_range(self, address: int) -> tuple[int, int]:
         error_bound = self._sensors[address].error_bound
@@ -251,6 +264,24 @@ class ValueEvaluator:
                         self._progress.evaluated.get(sensor.address, ()), second, second + 1
                     ):
                         self.continue_runs(sensor.address, second, (), now=now)
+
+    def settle_lost_ranges(self, end: int) -> None:
+        """Count the gaps before second `end` as evaluated if they are lost, to forget them."""
+        progress = self._progress
+        for address, evaluated in progress.evaluated.items():
+            if len(evaluated) < 2 or evaluated[1][0] > end or address >= len(self._sensors):
+                continue
+            empty = self._stored.find_empty_ranges(self._sensors[address])
+            compared = progress.compared.get(address)
+            for ranges in (evaluated, compared.ranges) if compared else (evaluated,):
+                gaps = [(first[1], second[0]) for first, second in pairwise(ranges)]
+                for gap in gaps:
+                    if gap[1] <= end and not find_gaps(empty, *gap):
+                        progress.fill_gap(address, ranges, gap)
+            series = self._series[address]
+            for condition, runs in progress.runs.get(series[-1].address, {}).items():
+                ranges = self._update.merge_ranges(address, condition)
+                runs[:] = [run for run in runs if find_gaps(ranges, run.start - 1, run.end + 1)]
 
     def _classify_values(
         self, address: int, trigger: Trigger, start: int, values: FloatArray

@@ -17,7 +17,7 @@ from rokstad.protocol.validity import get_validity
 from rokstad.protocol.value_batches import ValueBatch, decode_blocks
 from rokstad.series.reads import SeriesStore
 from rokstad.series.register import get_installed_range
-from rokstad.storage.coverage import Coverage, SensorRange, clip_ranges
+from rokstad.storage.coverage import MAX_SECOND, Coverage, SensorRange, clip_ranges
 
 # Backfill does not advance the link's newest second, so the queue is also flushed at this size.
 _MAX_QUEUED_BLOCKS = 2000
@@ -67,19 +67,26 @@ class BlockIntake:
     def load_means(self, store: SeriesStore, covered: Coverage) -> None:
         """Fill the empty tables with the newest of the `covered` ranges of `store`."""
         for group, senders in self._senders.items():
-            ends = self._ends[group]
-            for sensor in group.installations.sensors:
-                if ranges := covered.get(sensor.address):
-                    self._installations[sensor.address].covered[:] = ranges
-                    column = group.columns[sensor.address]
-                    ends[column] = max(ends[column], _find_progress(ranges))
+            ends, sensors = self._ends[group], group.installations.sensors
+            for sensor in sensors:
+                column = group.columns[sensor.address]
+                ends[column] = max(ends[column], _find_progress(covered.get(sensor.address, ())))
+            # The tables span at most this, so older gaps take no memory.
+            span = (group.long.capacity + 1) * group.long.row_seconds
+            start = max(ends) - span - group.short.capacity * group.short.row_seconds
+            recent = {
+                each.address: clip_ranges(covered.get(each.address, ()), start, MAX_SECOND)
+                for each in sensors
+            }
+            for address, ranges in recent.items():
+                self._installations[address].covered[:] = ranges
             if end := max(ends):
                 senders.extend(
                     column
                     for column, sensor in enumerate(group.sensors)
                     if ends[column] and get_installed_range(sensor)[1] >= end
                 )
-                _load_tables(group, store, covered, end)
+                _load_tables(group, store, recent, end)
 
     def find_missing_ranges(self, covered: Coverage) -> list[SensorRange]:
         """Return the address, start and end of the parts of `covered` that the tables lack."""
@@ -155,7 +162,7 @@ class BlockIntake:
 
 def _find_progress(ranges: Sequence[Range]) -> int:
     """A range that is shorter than a row, such as a critical sample, completes none."""
-    return max((end for start, end in ranges if end - start >= SHORT_ROW_SECONDS), default=0)
+    return next((end for start, end in reversed(ranges) if end - start >= SHORT_ROW_SECONDS), 0)
 
 
 def _load_tables(group: SensorGroup, store: SeriesStore, covered: Coverage, end: int) -> None:
