@@ -20,7 +20,8 @@ def test_rows_change_only_by_command_and_the_stream_equals_the_query():
         except AssertionError as error:
             error.add_note(f"{seed=}")
             raise
-    assert all(counts[name] for name in ("streamed_lost", "corrections", "excluded_ranges"))
+    names = "streamed_lost", "corrections", "excluded_ranges", "included_branches", "restores"
+    assert all(counts[name] for name in (*names, "copy_flash", "forked_addresses"))
 
 
 @pytest.mark.parametrize("revision", [0, 1])

@@ -51,8 +51,8 @@ class SeriesModel:
 
     def _is_changed(self, sensor_id, second):
         return any(
-            each.sensor_id == sensor_id
-            and each.start.timestamp() <= second
+            each.sensor_id in (None, sensor_id)
+            and (each.start is None or each.start.timestamp() <= second)
             and (each.end is None or second < each.end.timestamp())
             for each in self._changed
         )

@@ -1,15 +1,20 @@
-"""One seeded run with register commands, seals and faults, checked against `SeriesModel`."""
+"""One seeded run with commands, second devices, a restore and faults, against `SeriesModel`."""
 
+import itertools
 import random
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import closing, suppress
 from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
+from rokstad.configuration.incarnations import Recovery, create_first_generation
+from rokstad.configuration.local_copy import AcceptorState, CopyUpdate
+from rokstad.configuration.model import Incarnation
 from rokstad.configuration.register import Author, SensorFields
-from rokstad.configuration.sensor_changes import apply_seals, index_installations
+from rokstad.configuration.sensor_changes import abandon_backlogs, apply_seals, index_installations
 from rokstad.configuration.sensor_commands import EndInstallations
 from rokstad.delivery.columns import encode_columns
 from rokstad.delivery.cursor import Cursor, decode_cursor, encode_cursor
@@ -20,7 +25,9 @@ from rokstad.delivery.serving.calls import compute_inventory_checksum
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import RokstadError, UnavailableError
+from rokstad.replication.coverage import list_sensor_ranges
 from rokstad.series.corrections import Inclusion, include_readings, report_installation
+from rokstad.series.register import get_installed_range
 from rokstad.series.seal_log import extend_seal_log
 from rokstad.series.seals import compute_seals
 from rokstad.simulation.field import LinkField
@@ -29,12 +36,15 @@ from tests.support.delivery import list_rows
 from tests.support.series_model import SeriesModel
 from tests.support.simulated_cluster.cluster import START_SECOND, ClusterOptions, SimulatedCluster
 from tests.support.simulated_cluster.faults import FaultInjector
+from tests.support.simulated_cluster.flashes import FlashSlot
 from tests.support.simulated_cluster.node import RADIO_KEY
 from tests.support.simulated_cluster.validators import validate_configurations
 
 _FAULT_SECONDS, _SAMPLE_COUNT, _COMMAND_COUNT = 70, 100, 5
+_LAST_SECOND = START_SECOND + _SAMPLE_COUNT - 5
 _INTERVAL_SECONDS = 0.7
 _AUTHOR = Author("admin", 1)
+_RESTORED_INCARNATION = Incarnation(1000, 1)
 
 
 def seal_installations(cluster, node, link, commit_delay_seconds=0.0):
@@ -58,10 +68,12 @@ def seal_installations(cluster, node, link, commit_delay_seconds=0.0):
 class RegisterRun:
     """Every future device samples from the start and stays on the air, with its own values."""
 
-    def __init__(self, cluster: SimulatedCluster) -> None:
+    def __init__(self, cluster: SimulatedCluster, device_events: Sequence[str]) -> None:
+        """`device_events` are the methods of `FlashSlot` that the run calls."""
         self._cluster, self._rng = cluster, cluster.scheduler.rng
         self.model, self.counts, self.is_operating = SeriesModel(), Counter[str](), True
         self._cursor, self._next_command_time = encode_cursor(Cursor(Selection())), 10.0
+        self._device_events, self._slots, self._max_command_count = device_events, {}, 0
         self._commands, future = [], cluster.initial_configuration
         self._sensor_ids = [each.sensor_id for link in future.links.values() for each in link]
         for index in range(_COMMAND_COUNT):
@@ -87,6 +99,31 @@ class RegisterRun:
             replace(config, sensors=sensors), radio=radio, events=[], start=START_SECOND,
             seed=self._rng.getrandbits(32), chunks=iter([samples]),
         )  # fmt: skip
+        for each in sensors:
+            field = self._cluster.site.fields[link]
+            self._slots[link, each.address] = FlashSlot(field, each.address, self._rng)
+
+    def restore_backup(self, configuration, stores):
+        """Replace every disk, as `restore` does, and begin an incarnation."""
+        cluster = self._cluster
+        validate_configurations(cluster.history)
+        self._max_command_count = self._count_commands(cluster.coordinator.configuration)
+        cluster.heal_faults()
+        first = create_first_generation(configuration, _RESTORED_INCARNATION, Recovery(), 1)
+        # `Coordinator.submit_edit` records no ancestors.
+        stored = CopyUpdate(AcceptorState(), replace(first, ancestor_hashes=b""))
+        # These stand for the clocks, from which real nodes derive epochs above the earlier ones.
+        nodes = cluster.nodes.values()
+        epochs = {link: max(each.store.get_epoch(link) for each in nodes) for link in cluster.links}
+        for node in nodes:
+            node.control.provisioned = stored
+            node.replace_disk((stores[node.name], stored))
+            node.store.write({}, epochs)
+        cluster.history.configurations.clear()
+        cluster.clients.is_enabled = False
+        self.model.record_correction()
+        self.counts["restores"] += 1
+        cluster.start_nodes(cluster.nodes)
 
     def _run_round(self):
         cluster, rng = self._cluster, self._rng
@@ -102,7 +139,22 @@ class RegisterRun:
         if self.is_operating and cluster.scheduler.now >= self._next_command_time:
             self._next_command_time = cluster.scheduler.now + rng.expovariate(1 / 2)
             with suppress(UnavailableError):
-                rng.choice([self._end_installation, self._include_readings])(node)
+                commands = self._end_installation, self._include_readings, self._include_branch
+                rng.choice(commands)(node)
+        if self.is_operating and self._device_events and rng.random() < 0.15:
+            sensor = rng.choice(self._list_installations(cluster.coordinator.configuration))
+            self.counts[event := rng.choice(self._device_events)] += 1
+            getattr(self._slots[sensor.link, sensor.address], event)()
+
+    def _list_installations(self, configuration):
+        chains = index_installations(configuration, self._sensor_ids[:3]).values()
+        return [each for chain in chains for each in chain]
+
+    def _report_chain(self, configuration, sensor_id):
+        return [
+            report_installation(self._choose_owner(each.link)[1].get_series(each.address))
+            for each in index_installations(configuration, [sensor_id])[sensor_id]
+        ]
 
     def _list_owners(self, link):
         """Return every node that considers itself the owner, stale ones too."""
@@ -126,38 +178,81 @@ class RegisterRun:
     def _end_installation(self, node):
         """The command is dated up to 15 s in the past, as if it had been delayed."""
         second = self._cluster.site.fields[self._cluster.links[0]].second - self._rng.randrange(15)
-        options = {"second": second, "abandons_backlog": self._rng.random() < 0.5}
+        options = {
+            "second": min(second, _LAST_SECOND),
+            "abandons_backlog": self._rng.random() < 0.5,
+        }
 
         def apply_next_command(base):
-            index = sum(map(len, base.links.values())) - len(self._sensor_ids)
+            index = self._count_commands(base)
             return (
                 self._commands[index](**options).apply_to(base) if index < _COMMAND_COUNT else base
             )
 
         self._submit_edit(node, apply_next_command)
 
+    def _count_commands(self, configuration):
+        return sum(map(len, configuration.links.values())) - len(self._sensor_ids)
+
     def _include_readings(self, node):
-        sensor_id = self._rng.choice(self._sensor_ids[:3])
-        chain = index_installations(node.configuration, [sensor_id])[sensor_id]
-        reports = [
-            report_installation(self._choose_owner(each.link)[1].get_series(each.address))
-            for each in chain
-        ]
-        sensor = self._rng.choice([each.sensor for each in reports if each.excluded] or chain)
+        reports = self._report_chain(node.configuration, self._rng.choice(self._sensor_ids[:3]))
+        sensor = self._rng.choice([each for each in reports if each.excluded] or reports).sensor
         start = START_SECOND + self._rng.randrange(_FAULT_SECONDS)
         inclusion = Inclusion(sensor.link, sensor.address, self._rng.choice((None, start)))
+        self._submit_inclusion(node, reports, inclusion)
 
+    def _include_branch(self, node):
+        rng = self._rng
+        reports = self._report_chain(node.configuration, rng.choice(self._sensor_ids[:3]))
+        if forked := [each for each in reports if each.sources]:
+            report = rng.choice(forked)
+            start, end = sorted(START_SECOND + rng.randrange(_FAULT_SECONDS) for _ in range(2))
+            bounds = rng.choice((None, start)), rng.choice((None, None, end))
+            key = rng.choice(report.sources.branches).stream_id
+            inclusion = Inclusion(report.sensor.link, report.sensor.address, *bounds, key)
+            self._submit_inclusion(node, reports, inclusion)
+
+    def _submit_inclusion(self, node, reports, inclusion):
         def apply_inclusion(base):
             edited = include_readings(base, reports, inclusion, _AUTHOR)
             self.model.record_correction()
+            self.counts["included_branches"] += inclusion.branch_id is not None
             return edited
 
         self._submit_edit(node, apply_inclusion)
 
+    def _resolve_waits(self):
+        """Do what the alarms and the runbook of a restore tell an operator, one step at a time."""
+        cluster = self._cluster
+        configuration, node = cluster.coordinator.configuration, cluster.nodes["A"]
+        if self._count_commands(configuration) < self._max_command_count:
+            return self._end_installation(node)
+        for sensor in self._list_installations(configuration):
+            source = self._choose_owner(sensor.link)[1]
+            view, flash = source.view, self._slots[sensor.link, sensor.address].device.flash
+            followed_id = view.get_followed_id(sensor.address)
+            keys = [
+                key
+                for key, branch in view.stored.branches.items()
+                if branch.address == sensor.address
+                and branch.streams[-1].stream_id == flash.stream_id
+            ]
+            if sensor.is_abandoned or followed_id in keys or not keys:
+                continue
+            if get_installed_range(sensor)[1] == MAX_SECOND:
+                inclusion = Inclusion(sensor.link, sensor.address, branch_id=keys[0])
+                reports = self._report_chain(configuration, sensor.sensor_id)
+                return self._submit_inclusion(node, reports, inclusion)
+            if source.get_series(sensor.address).has_backlog(MAX_SECOND):
+                edit = partial(abandon_backlogs, installations=[sensor], author=_AUTHOR)
+                return self._submit_edit(node, edit)
+        return None
+
     def poll_stream(self, configuration):
         """Resume the one stream on a node with `configuration`, and poll each link once."""
         revision, deltas = configuration.register_revision, {}
-        catalog = Catalog(configuration.links, configuration.generation, revision)
+        restore_revision = configuration.incarnation.number
+        catalog = Catalog(configuration.links, configuration.generation, revision, restore_revision)
         stream = OrderedStream(decode_cursor(self._cursor), catalog)
         for link in filter(self._list_owners, stream.links):
             (node, source, has_read_quorum), poll = (
@@ -222,28 +317,60 @@ class RegisterRun:
             cluster.run_for(3)
             if is_complete():
                 break
+            with suppress(UnavailableError):
+                self._resolve_waits()
         assert is_complete(), "the queries are still incomplete 300 s after the faults"
         cluster.run_for(15)
         self.model.validate_final_query(rows)
         configuration = cluster.coordinator.configuration
         sensors = [each for link in configuration.links.values() for each in link]
         self.counts["commands"] = len(sensors) - len(self._sensor_ids)
-        self.counts["corrections"] = configuration.register_revision
+        self.counts["corrections"] = sum(len(each.corrections) for each in sensors)
+        self._validate_replicas()
         for sensor in sensors:
             series = self._choose_owner(sensor.link)[1].get_series(sensor.address)
             self.counts["excluded_ranges"] += len(series.list_excluded())
+            self.counts["forked_addresses"] += bool(series.view.list_branch_ids(sensor.address))
+
+    def _validate_replicas(self):
+        """A stored second has the same value on every replica that has it."""
+        values = {}
+        for link, node in itertools.product(self._cluster.links, self._cluster.nodes.values()):
+            for key, start, end in list_sensor_ranges(node.store.get_summary(link).covered):
+                symbols = node.store.read_ranges(link, [(key, start, end)]).tolist()
+                for second, symbol in enumerate(symbols, start):
+                    assert values.setdefault((link, key, second), symbol) == symbol, (
+                        link,
+                        key,
+                        second,
+                    )
 
 
 def run_register_seed(seed: int) -> Counter[str]:
     """Return the counts of what the run exercised. A violation raises `AssertionError`."""
-    replica_count = random.Random(seed).choice((3, 3, 5))
+    rng = random.Random(seed)
+    replica_count, has_restore = rng.choice((3, 3, 5)), rng.random() < 0.3
+    device_events = ["restart_device", "insert_new_flash", "exchange_flash", "copy_flash"]
+    device_events = device_events[: rng.choice((0, 1, 3, 4, 4))]
     options = ClusterOptions(
         seed=seed, node_count=replica_count, replica_count=replica_count, link_count=2,
         sensor_count=3, sample_count=_SAMPLE_COUNT,
     )  # fmt: skip
     with closing(SimulatedCluster(options)) as cluster:
-        run = RegisterRun(cluster)
-        FaultInjector(cluster).run_for(_FAULT_SECONDS)
+        run = RegisterRun(cluster, device_events)
+        # docs/known-issues.md: an old disk can hide that a copy has continued a branch.
+        create_injector = partial(
+            FaultInjector, cluster, has_disk_losses="copy_flash" not in device_events
+        )
+        injector = create_injector()
+        if has_restore:
+            injector.run_for(rng.uniform(10, 30))
+            stores = {name: node.store.take_snapshot() for name, node in cluster.nodes.items()}
+            configuration = cluster.coordinator.configuration
+            injector.run_for(rng.uniform(5, 30))
+            run.restore_backup(configuration, stores)
+            injector = create_injector()
+        injector.run_for(_FAULT_SECONDS - cluster.scheduler.now)
         cluster.heal_faults()
         cluster.clients.is_enabled = run.is_operating = False
         run.validate_final_state()
