@@ -128,6 +128,16 @@ def test_fork_replaces_readings_only_from_a_given_start_and_can_be_reversed():
     assert devices.list_branch_exclusions() == [(name, 10, 40)]
 
 
+def test_inclusion_ends_the_wait_for_a_first_sample_that_was_never_reported():
+    devices = Devices()
+    [branch] = BranchRecorder(LinkSummary()).record_streams([ROOT])
+    devices.harness.commit_records(LINK, branch, create_block(0, 10, [1, 1]))
+    devices.include_branch(devices.collect_stream(create_stream(None, 13), 13, 14, 2))
+    expected = [(9, "lost"), (10, "ok"), (11, "ok"), (12, "lost"), (13, "ok")]
+    assert [(row[1], row[3]) for row in devices.read_query()] == expected
+    assert devices.read_stream() == devices.read_query()
+
+
 @pytest.mark.parametrize("name", ["b00000001", "first", "b1", ""])
 def test_unknown_branch_is_refused(name):
     devices = Devices()

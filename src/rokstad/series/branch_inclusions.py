@@ -12,7 +12,7 @@ from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.seconds import format_time
 from rokstad.protocol.streams import MIN_BRANCH_ID
 from rokstad.series.register import get_installed_range
-from rokstad.series.view import NO_SOURCE, SeriesView, Source, clip_sources
+from rokstad.series.view import BEFORE_SERIES, NO_SOURCE, SeriesView, Source, clip_sources
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, clip_ranges
 
 # The name of the branch whose id is its address.
@@ -35,6 +35,8 @@ class SourceReport(msgspec.Struct, frozen=True, array_like=True):
     # The first second of the selected branches, and their seconds without a reading or a loss.
     first_sample: int
     unknown: list[Range]
+    # Whether `first_sample` is final, because their device has reported it.
+    has_start: bool
     # The seconds from `first_sample` on for which they have no reading.
     uncovered: list[Range]
 
@@ -76,11 +78,19 @@ def report_sources(view: SeriesView, address: int) -> SourceReport | None:
     covered, lost = (
         view.select_coverage(each).get(address, []) for each in (stored.covered, stored.lost)
     )
-    first_sample = stored.series_starts.get(sources[0].stream_id, MAX_SECOND)
-    first_sample = min([first_sample, *(each[0][0] for each in (covered, lost) if each)])
+    start = stored.series_starts.get(sources[0].stream_id)
+    if sources[0].stream_id == BEFORE_SERIES:
+        start = sources[0].end
+    known = (each[0][0] for each in (covered, lost) if each)
+    first_sample = min(known, default=MAX_SECOND) if start is None else start
     uncovered = find_gaps(covered, first_sample, MAX_SECOND)
     return SourceReport(
-        sources, branches, first_sample, subtract_ranges(uncovered, lost), uncovered
+        sources,
+        branches,
+        first_sample,
+        subtract_ranges(uncovered, lost),
+        start is not None,
+        uncovered,
     )
 
 
@@ -107,6 +117,14 @@ def include_branch(
         is_whole = first <= report.first_sample and first == branch.first_sample
         added.append(Source(key, MIN_SECOND if is_whole else first, MAX_SECOND))
         changed = first if is_whole else added[0].start, MAX_SECOND
+        if not (is_whole or report.has_start):
+            # As for an abandoned backlog, one lost second stands for a prefix of unknown length.
+            second = report.first_sample - 1
+            prefix = (
+                Source(BEFORE_SERIES, MIN_SECOND, second),
+                Source(NO_SOURCE, second, second + 1),
+            )
+            added, changed = [*prefix, *added], (second, MAX_SECOND)
     else:
         bounds = (
             max(report.first_sample, MIN_SECOND if start is None else start),

@@ -37,6 +37,8 @@ from rokstad.storage.summary import list_metadata_records, merge_records
 
 # The id of a source that has no reading. Its seconds are `lost`.
 NO_SOURCE = -1
+# The id of a first source whose end is the first second of the series.
+BEFORE_SERIES = -2
 # With an address, the key of the id of its first branch, if that is not the address.
 _FIRST_BRANCH_PREFIX = "series/first/1/"
 
@@ -193,6 +195,8 @@ class SeriesView:
         selected.covered = self.select_coverage(summary.covered)
         selected.lost = self.select_coverage(summary.lost)
         for address, sources in self._chosen.items():
+            if sources[0].stream_id == BEFORE_SERIES:
+                merge_records(selected, [SeriesStart(address, sources[0].end)])
             gaps = (each for each in sources if each.stream_id == NO_SOURCE)
             merge_records(selected, [LostRange(address, gap.start, gap.end) for gap in gaps])
         return selected
