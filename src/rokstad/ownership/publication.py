@@ -69,6 +69,8 @@ class Publisher:
         self.is_behind = False
         # Those blocks, and the published chunks that it lacks.
         self._withheld = LinkSummary()
+        # What was committed before the first merge, which the view needs.
+        self._early_records: list[Record] = []
 
     @property
     def has_read_quorum(self) -> bool:
@@ -82,7 +84,8 @@ class Publisher:
     def add_committed_write(self, sequence: int, records: list[Record], is_local: bool) -> None:
         """Account for a write that is on a quorum, and if `is_local` in the local store."""
         merge_records(self.durable, records)
-        self.view.note_records(records)
+        if self.is_started:
+            self.view.note_records(records)
         if is_local or not any(isinstance(record, Block | LogChunk) for record in records):
             self._publish_records(records)
         else:
@@ -126,7 +129,7 @@ class Publisher:
         if self._packing_timer.poll_expiry():
             pack_long_lists(self.owned.summary.covered, self.durable.covered)
             pack_long_lists(self.owned.summary.lost, self.durable.lost)
-        for sequence, write in list(self._unpublished.items()):
+        for sequence, write in list(self._unpublished.items()) if self.is_started else ():
             if self._clock.now >= write.deadline:
                 del self._unpublished[sequence]
                 added = LinkSummary()
@@ -159,7 +162,8 @@ class Publisher:
             self._emit_records([])
 
     def announce_ownership(self) -> None:
-        self.is_started = True
+        merge_records(self.owned.summary, self.view.select_records(self._early_records))
+        self._early_records, self.is_started = [], True
         self._context.runtime.events.append(OwnershipStarted(self._context.link, self.owned))
 
     def end_ownership(self) -> None:
@@ -183,7 +187,9 @@ class Publisher:
         return bool(arrived)
 
     def _publish_records(self, records: list[Record]) -> None:
-        if selected := self.view.select_records(records):
+        if not self.is_started:
+            self._early_records += records
+        elif selected := self.view.select_records(records):
             merge_records(self.owned.summary, selected)
             self._emit_records(selected)
 

@@ -42,6 +42,9 @@ BEFORE_SERIES = -2
 # With an address, the key of the id of its first branch, if that is not the address.
 _FIRST_BRANCH_PREFIX = "series/first/1/"
 
+# The fields of a summary that have the data of branches.
+_BRANCH_TABLES = "covered", "lost", "series_starts", "newest", "envelopes", "time_errors"
+
 _Record = TypeVar("_Record", bound=Record)
 
 
@@ -100,7 +103,6 @@ class SeriesView:
         """Follow the branches and states of `stored`."""
         stored = self.stored
         others = sorted(key for key in stored.branches if key >= MIN_BRANCH_ID)
-        self._is_trivial = not (others or self._chosen)
         self._other_ids: dict[int, list[int]] = {}
         for key in others:
             self._other_ids.setdefault(get_address(key), []).append(key)
@@ -142,7 +144,7 @@ class SeriesView:
     def isolate_branch(self, sensor: SensorInfo, stream_id: int) -> "SeriesView":
         """Return a view in which one branch supplies all of `sensor`. It has no other records."""
         stored, part = self.stored, LinkSummary(states=self.stored.states.copy())
-        for name in ("covered", "lost", "series_starts", "newest", "time_errors"):
+        for name in _BRANCH_TABLES:
             if (value := getattr(stored, name).get(stream_id)) is not None:
                 getattr(part, name)[stream_id] = value
         return SeriesView([replace(sensor, sources=((MIN_SECOND, stream_id),))], part)
@@ -165,7 +167,7 @@ class SeriesView:
 
     def select_records(self, records: list[Record]) -> list[Record]:
         """Return the part of the stored `records` that is in the view, keyed by address."""
-        if self._is_trivial:
+        if not self._sources and all(getattr(r, "stream_id", 0) < MIN_BRANCH_ID for r in records):
             return records
         return [part for record in records for part in self._select_parts(record)]
 
@@ -187,7 +189,8 @@ class SeriesView:
 
     def select_summary(self, summary: LinkSummary) -> LinkSummary:
         """Like `select_records`, for a part of `stored`. The result can share lists with it."""
-        if self._is_trivial and max(summary.covered, default=0) < MIN_BRANCH_ID:
+        tables = [getattr(summary, name) for name in _BRANCH_TABLES]
+        if not self._sources and all(max(each, default=0) < MIN_BRANCH_ID for each in tables):
             return summary
         selected = LinkSummary(chunks=summary.chunks.copy())
         records = list_metadata_records(replace(summary, lost={}))
