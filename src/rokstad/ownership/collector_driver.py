@@ -40,6 +40,8 @@ from rokstad.storage.summary import (
 _RATE_TABLE_TIMEOUT_SECONDS = 2.0
 # The airtime that an unknown rate costs: a status, its grant, and the retries that it delays.
 _UNKNOWN_RATE_BYTES = 45
+# A provisional first branch keeps a sparse id, which archives worse, so it awaits a recovery too.
+_FIRST_BRANCH_TIMEOUT_SECONDS = 20.0
 
 
 class CollectorDriver:
@@ -73,7 +75,7 @@ class CollectorDriver:
         # The view by which the collector's ids are converted. It can be that of an earlier epoch.
         self._view = SeriesView((), LinkSummary())
         # The streams that the collector has reported, and that no epoch has given a branch yet.
-        self._proposed_streams: list[Record] = []
+        self._proposed_streams: list[Stream] = []
         self.session: GatewaySession | None = None
         self.has_quorum = True
         self._is_outdated = False
@@ -139,7 +141,7 @@ class CollectorDriver:
         if self._collector and self._tick_result:
             self._finish_tick(self._collector, session, self._tick_result)
         if self._collector and self._proposed_streams and self._publisher.is_started:
-            self._record_branches(self._collector)
+            self._record_branches(self._collector, session)
         if self._has_pending_tick or not (session.ticks and self.has_quorum):
             return
         collector = self._collector or self._start_collector(session)
@@ -284,10 +286,17 @@ class CollectorDriver:
             return self._view.convert_collected_records(unpack_records(records))
         return records
 
-    def _record_branches(self, collector: RemoteCollector) -> None:
-        branches = self._publisher.owned.branches.record_streams(self._proposed_streams)
-        self._proposed_streams = []
-        self._submit_write(branches, partial(self._confirm_records, collector, branches))
+    def _record_branches(self, collector: RemoteCollector, session: GatewaySession) -> None:
+        recorder, view = self._publisher.owned.branches, self._view
+        is_overdue = self._clock.now - session.start_time >= _FIRST_BRANCH_TIMEOUT_SECONDS
+        streams, self._proposed_streams = self._proposed_streams, []
+        if not (recorder.knows_first_branches or is_overdue):
+            self._proposed_streams = [
+                s for s in streams if not view.has_records(view.get_followed_id(s.address))
+            ]
+        held = set(self._proposed_streams)
+        if branches := recorder.record_streams(each for each in streams if each not in held):
+            self._submit_write(branches, partial(self._confirm_records, collector, branches))
 
     def _confirm_records(self, collector: RemoteCollector, records: Sequence[Record]) -> None:
         # Otherwise the next merge confirms them, once the epoch has a view.

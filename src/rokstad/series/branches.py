@@ -125,12 +125,12 @@ class BranchRecorder:
     def _may_follow(self, branch: Branch, stream: Stream, index: int) -> bool:
         """Return whether `stream`, whose parent is not listed, can be at `index` of `branch`."""
         stored = self._view.stored
-        if stream.parent_id == NO_PARENT:
-            first_second = stored.series_starts.get(branch.stream_id, stream.start)
-            return index == 0 and first_second >= stream.start
-        # An upgraded flash names the id under which a release before 0.3.0 has bound it.
-        rate = stored.rates.get(branch.address)
-        return bool(branch.streams) or rate is None or rate.series_id in (0, stream.parent_id)
+        if not branch.streams:
+            # An upgraded flash names the id under which a release before 0.3.0 has bound it.
+            rate = stored.rates.get(branch.address)
+            return rate is None or rate.series_id in (0, stream.parent_id)
+        first_second = stored.series_starts.get(branch.stream_id, stream.start)
+        return stream.parent_id != NO_PARENT or (index == 0 and first_second >= stream.start)
 
     def _update_branch(self, branch: Branch, streams: list[Stream], newest: Stream) -> Branch:
         if tuple(streams) == branch.streams:

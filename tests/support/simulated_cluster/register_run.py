@@ -25,6 +25,7 @@ from rokstad.delivery.serving.calls import compute_inventory_checksum
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import RokstadError, UnavailableError
+from rokstad.protocol.records import UNVERIFIED_RATES_KEY, StateRecord
 from rokstad.replication.coverage import list_sensor_ranges
 from rokstad.series.corrections import Inclusion, include_readings, report_installation
 from rokstad.series.register import get_installed_range
@@ -118,7 +119,9 @@ class RegisterRun:
         for node in nodes:
             node.control.provisioned = stored
             node.replace_disk((stores[node.name], stored))
-            node.store.write({}, epochs)
+            for link in cluster.links:
+                revision = node.store.get_summary(link).rate_revision
+                node.store.write({link: [StateRecord(UNVERIFIED_RATES_KEY, revision, b"")]}, epochs)
         cluster.history.configurations.clear()
         cluster.clients.is_enabled = False
         self.model.record_correction()
