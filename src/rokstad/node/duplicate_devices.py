@@ -11,8 +11,9 @@ from rokstad.ownership.remote_collector import RemoteCollector
 _DETECTION_FACTOR = 8
 # The alarm's message.
 _MESSAGE = (
-    "a second device uses this sensor's file, and its readings are not stored; stop it, or run "
-    "`rokstad cluster replace-sensors` and start it with the new file and `--reassign-flash`"
+    "a new, restored or copied flash uses this sensor's file. Its readings are stored, but no "
+    "limit is evaluated on them; stop it, or run `rokstad instrument excluded` and "
+    "`include --branch`"
 )
 
 

@@ -12,6 +12,7 @@ from rokstad.delivery.stream import OrderedStream
 from rokstad.ownership.owner import Owner
 from rokstad.protocol.inventory import group_by_link
 from rokstad.protocol.records import LinkSummary
+from rokstad.series.view import SeriesView
 from rokstad.storage.summary import copy_summary, merge_summary
 from tests.support.simulated_cluster.history import (
     COUNTER_KEY,
@@ -65,7 +66,7 @@ class Clients:
         union = LinkSummary()
         for name in names:
             merge_summary(union, self._nodes[name].store.get_summary(link))
-        self._history.events.append(Read(link, union))
+        self._history.events.append(Read(link, SeriesView((), union).select_summary(union)))
 
     def _run_round(self) -> None:
         self._scheduler.call_later(_INTERVAL_SECONDS, self._run_round)

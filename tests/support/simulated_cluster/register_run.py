@@ -60,8 +60,10 @@ def seal_installations(cluster, node, link, commit_delay_seconds=0.0):
         submit_edit = partial(cluster.coordinator.submit_edit, node.name, edit)
         cluster.scheduler.call_later(commit_delay_seconds, submit_edit)
 
-    is_due = source.unsealed and owned.has_read_quorum and not owner.writer.is_congested
-    if is_due and source.has_all_seals(node.configuration):
+    # A stored generation above the newest one is from before a restore, and is lowered.
+    is_newest = node.configuration is cluster.coordinator.configuration
+    is_due = source.unsealed if source.has_all_seals(node.configuration) else is_newest
+    if is_due and owned.has_read_quorum and not owner.writer.is_congested:
         confirm = partial(owner.confirm_ownership, commit_seals)
         node.apply_input(partial(owner.write_state, SEALED_GENERATION_KEY, value, confirm))
 

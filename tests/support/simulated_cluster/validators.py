@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Hashable, Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import ERROR_BOUND, reconstruct_values
@@ -17,7 +18,9 @@ from rokstad.protocol.records import (
     Record,
     SeriesStart,
     StateRecord,
+    Stream,
 )
+from rokstad.protocol.streams import get_address
 from tests.support.simulated_cluster.history import (
     COUNTER_KEY,
     Acknowledgement,
@@ -91,7 +94,7 @@ def validate_error_bound(history: History) -> None:
     for link, block in blocks:
         symbols = unpack_symbols([block.payload])
         rows = slice(block.start - history.start, block.end - history.start)
-        samples = history.samples[link][rows, block.stream_id]
+        samples = history.samples[link][rows, get_address(block.stream_id)]
         is_present = symbols != LOST
         if samples.shape != symbols.shape or not np.allclose(
             reconstruct_values(symbols[is_present]),
@@ -168,6 +171,9 @@ def _discards_parameters(previous: RateRecord, record: RateRecord) -> bool:
 
 def _iterate_facts(records: list[Record]) -> Iterator[Hashable]:
     for record in records:
+        # A collector knows a first branch under its address, which need not be its stored id.
+        if hasattr(record, "stream_id") and not isinstance(record, RateRecord | Stream):
+            record = replace(record, stream_id=get_address(record.stream_id))
         if isinstance(record, Block | LostRange):
             yield from ((record.stream_id, second) for second in range(record.start, record.end))
         else:
