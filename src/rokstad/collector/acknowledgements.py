@@ -21,7 +21,7 @@ _MAX_RANGES = 16
 # The admissions are renewed this many times at a session's start, and before `since` rises.
 _RENEWAL_COUNT = 4
 # One acknowledgement in this many has a cell for claims.
-_CLAIM_PERIOD = 12
+_CLAIM_PERIOD = 6
 # An earlier owner may not have raised `since` for a stream that was this recent at its last block.
 _UNSETTLED_SECONDS = 120
 _CLAIM = Grant(0, Terms(GrantKind.CLAIM), CLAIM_BYTES)

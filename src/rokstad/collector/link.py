@@ -474,9 +474,8 @@ class LinkCollector:
         """Follow a reported stream to a recorded one, and propose those that lie between."""
         directory, row = self._directory, self._sensors.rows[address]
         if not depth and (branch := directory.find_branch(address, report.header.stream_id)):
-            # The device that another inquiry is for may have collided with this one.
-            if address not in directory.inquiries:
-                row.stream_attempts = 0
+            # The ancestry of another device may be incomplete.
+            row.stream_attempts *= row.stream_depth > 0
             self._record_device(branch)
         elif inquiry := directory.add_report(address, report, depth):
             streams, inquiry.is_proposed = directory.list_streams(address, row.rate.series_id)

@@ -96,19 +96,19 @@ def count_sectors(capacity: int) -> int:
     return _HEAD_SECTORS.stop + count_ring_sectors(capacity) + _STREAM_SECTOR_COUNT
 
 
-def format_flash(device: NorDevice, rng: random.Random, capacity: int = DEFAULT_CAPACITY) -> None:
-    """Start an empty series with a random id on the erased `device`."""
+def format_flash(device: NorDevice, rng: random.Random, capacity: int = DEFAULT_CAPACITY) -> int:
+    """Start an empty series on the erased `device`, and return its random id."""
     if capacity < 1:
         raise ValueError(f"capacity must be positive, got {capacity}")
-    record = _SETTINGS_RECORD.pack(rng.randrange(1, 1 << 32), capacity, b"")
+    record = _SETTINGS_RECORD.pack(series_id := rng.randrange(1, 1 << 32), capacity, b"")
     Journal(device, _SETTINGS_SECTORS, _SETTINGS_RECORD.size).append_record(record)
+    return series_id
 
 
 def create_memory_flash(rng: random.Random, capacity: int = DEFAULT_CAPACITY) -> "Flash":
     """Return a newly formatted flash in memory."""
     device = MemoryDevice()
-    format_flash(device, rng, capacity)
-    return Flash(device, rng.getrandbits(NONCE_BITS))
+    return Flash(device, format_flash(device, rng, capacity) % (1 << NONCE_BITS))
 
 
 class Flash:

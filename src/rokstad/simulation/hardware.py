@@ -83,6 +83,11 @@ class Device:
         self.sensor = Sensor(self._provisioning, self.flash)
         self.on_air_from = max(self.on_air_from, on_air_from)
 
+    def continue_series(self) -> None:
+        """Give the empty flash an unknown parent stream, so that it is no second device."""
+        self.flash.import_series(self.on_air_from, self.on_air_from, np.empty(0, np.int64))
+        self.reboot(self.on_air_from)
+
     def take_samples(self, probes: Probes, end: int) -> None:
         """Record the samples before `end`. Batching them changes nothing that the sensor sends."""
         if self._sampled_until < min(end, probes.end):

@@ -1,7 +1,7 @@
 """Refuses to run a scenario over other readings that a cluster already has.
 
-An acknowledgement denotes a time range, so the scenario's readings would be acknowledged without
-being stored. A real sensor never repeats a timestamp, but a simulated one starts with empty flash.
+A simulated sensor starts with an empty flash and a seeded nonce, so two runs can have one stream.
+The second one's readings would then be acknowledged without being stored.
 """
 
 import time
@@ -37,14 +37,17 @@ def validate_stored_readings(
     start: int,
     *,
     retention_days: int | None = None,
-) -> None:
-    """Raise `InvalidInputError` unless a run from second `start` repeats or continues each series.
+) -> frozenset[str]:
+    """Return the ids of the sensors whose series began before a run from the second `start`.
 
-    A comparison that fails raises its error, so that the run does not start unchecked.
+    Raise `InvalidInputError` unless the run repeats or continues each series. A comparison that
+    fails raises its error, so that the run does not start unchecked.
     """
     try:
         with Client.from_directory(cluster_directory, retry_seconds=_TIMEOUT_SECONDS) as client:
-            conflict = next(_find_conflicts(client, scenario, configs, start, retention_days), None)
+            rows = _fetch_sensors(client, list(configs))
+            conflicts = _find_conflicts(client, scenario, configs, rows, start, retention_days)
+            conflict = next(conflicts, None)
     except (InvalidInputError, UnavailableError) as error:
         raise type(error)(f"the stored readings cannot be compared: {error}") from error
     if conflict is not None:
@@ -53,54 +56,56 @@ def validate_stored_readings(
             f"{conflict!r} already has other readings from that time on; "
             "start later or use a new cluster"
         )
+    return frozenset(key for key, second in _index_series_starts(rows).items() if second < start)
+
+
+def _index_series_starts(rows: Sequence[SensorView]) -> dict[str, int]:
+    return {row.sensor_id: int(row.series_start.timestamp()) for row in rows if row.series_start}
 
 
 def _find_conflicts(
     client: Client,
     scenario: Scenario,
     configs: Mapping[str, LinkConfig],
+    rows: Sequence[SensorView],
     start: int,
     retention_days: int | None,
 ) -> Iterator[str]:
     """Yield each link that has conflicting rows. A `no_reading` row is as final as a value."""
-    links, deadline = list(configs), time.monotonic() + _TIMEOUT_SECONDS
-    for index in range(0, len(links), _LINKS_PER_REQUEST):
-        batch = links[index : index + _LINKS_PER_REQUEST]
-        rows = _fetch_sensors(client, batch, deadline)
-        series_starts = {
-            row.sensor_id: int(row.series_start.timestamp()) for row in rows if row.series_start
-        }
-        # A query per link would take minutes for a fleet at a distance.
-        used_ids = {row.sensor_id for row in rows if row.series_start or row.age is not None}
-        for link in batch:
-            config = configs[link]
-            sensor_ids = sorted({sensor.sensor_id for sensor in config.sensors})
-            if used_ids.isdisjoint(sensor_ids):
-                continue
-            if any(
-                not _may_be_horizon(client, link, series_start, retention_days)
-                for series_start in _list_later_series_starts(config, series_starts, start)
-            ) or (
-                _has_rows(client, link, start)
-                and (
-                    _has_rows(client, link, start + scenario.row_count)
-                    or _has_other_values(client, scenario, config, sensor_ids, start)
-                )
-            ):
-                yield link
+    series_starts = _index_series_starts(rows)
+    # A query per link would take minutes for a fleet at a distance.
+    used_ids = {row.sensor_id for row in rows if row.series_start or row.age is not None}
+    for link, config in configs.items():
+        sensor_ids = sorted({sensor.sensor_id for sensor in config.sensors})
+        if used_ids.isdisjoint(sensor_ids):
+            continue
+        if any(
+            not _may_be_horizon(client, link, series_start, retention_days)
+            for series_start in _list_later_series_starts(config, series_starts, start)
+        ) or (
+            _has_rows(client, link, start)
+            and (
+                _has_rows(client, link, start + scenario.row_count)
+                or _has_other_values(client, scenario, config, sensor_ids, start)
+            )
+        ):
+            yield link
 
 
-def _fetch_sensors(client: Client, links: Sequence[str], deadline: float) -> list[SensorView]:
-    """Return the sensors of `links`. Wait for the owners until the monotonic `deadline`."""
-    while True:
-        response = client.send_request("GET", "/api/v1/sensors", {"link": links})
+def _fetch_sensors(client: Client, links: Sequence[str]) -> list[SensorView]:
+    """Return the sensors of `links`, once those have owners."""
+    rows, deadline = list[SensorView](), time.monotonic() + _TIMEOUT_SECONDS
+    while links:
+        query = {"link": links[:_LINKS_PER_REQUEST]}
+        response = client.send_request("GET", "/api/v1/sensors", query)
         body = msgspec.json.decode(response.content, type=SensorList)
-        if not body.unavailable_links or time.monotonic() >= deadline:
-            break
-        time.sleep(_POLL_SECONDS)
-    if body.unavailable_links:
-        raise UnavailableError(f"link {body.unavailable_links[0]!r} has no owner")
-    return body.sensors
+        if not body.unavailable_links:
+            rows, links = rows + body.sensors, links[_LINKS_PER_REQUEST:]
+        elif time.monotonic() >= deadline:
+            raise UnavailableError(f"link {body.unavailable_links[0]!r} has no owner")
+        else:
+            time.sleep(_POLL_SECONDS)
+    return rows
 
 
 def _list_later_series_starts(

@@ -7,7 +7,7 @@ the owner never has less time to answer than it needs, nor more than it would ha
 
 import asyncio
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass
 
 from rokstad.formats.scenario import Scenario
@@ -48,10 +48,14 @@ class FieldDriver:
         speed: float,
         record_log: Callable[[LinkConfig, FieldLog], None],
         edge_sites: Sequence[EdgeSite] = (),
+        continued_ids: Container[str] = (),
         report_event: Callable[[str], None] = lambda _: None,
     ) -> None:
-        """`report_event` gets a sentence for each change of a backhaul or of a link's collector."""
-        self._report_event = report_event
+        """`report_event` gets a sentence for each change of a backhaul or of a link's collector.
+
+        The sensors with `continued_ids` have readings from before the run.
+        """
+        self._report_event, self._continued_ids = report_event, continued_ids
         self.late_beacon_count = 0
         self._scenario, self._configs = scenario, configs
         self._speed, self._record_log = speed, record_log
@@ -126,6 +130,9 @@ class FieldDriver:
             for link in links:
                 config = self._configs[link]
                 self._fields[link] = create_field(self._scenario, config, time_shift=time_shift)
+                for sensor, device in zip(config.sensors, self._fields[link].devices, strict=True):
+                    if sensor.sensor_id in self._continued_ids:
+                        device.continue_series()
                 self._clocks[link] = clocks[-1]
         return clocks
 

@@ -48,6 +48,8 @@ class FieldOptions:
     starts_now: bool = False
     worker_count: int | None = None
     has_edges: bool = True
+    # The sensors that have readings from before the run.
+    continued_ids: frozenset[str] = frozenset()
 
 
 def run_field(
@@ -61,14 +63,16 @@ def run_field(
     configuration = run_until_signal(fetch_configuration(options.cluster_directory))
     configs = build_link_configs(scenario, configuration, options.cluster_directory, options.links)
     start = _get_next_second() if options.starts_now else scenario.start
-    validate_stored_readings(
+    continued_ids = validate_stored_readings(
         scenario,
         configs,
         options.cluster_directory,
         start,
         retention_days=configuration.retention_days,
     )
-    return run_links(scenario, configs, options, report_progress)
+    return run_links(
+        scenario, configs, replace(options, continued_ids=continued_ids), report_progress
+    )
 
 
 def run_links(
@@ -146,6 +150,7 @@ def _drive_links(
             speed=options.speed,
             record_log=record_log,
             edge_sites=edge_sites,
+            continued_ids=options.continued_ids,
         )
         async with contextlib.aclosing(session):
             await (driver.run(choose_start) if options.starts_now else driver.run())
