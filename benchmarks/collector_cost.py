@@ -15,6 +15,7 @@ from threadpoolctl import threadpool_limits
 from rokstad.collector.link import LinkCollector
 from rokstad.formats.scenario import Scenario, load_scenario
 from rokstad.protocol.link import DEFAULT_MAX_AGE, Packet
+from rokstad.protocol.records import Branch
 from rokstad.simulation.field import create_field
 from rokstad.simulation.runner import create_local_links
 from rokstad.simulation.simulate import build_link_configs
@@ -25,6 +26,8 @@ class Tick(NamedTuple):
     second: int
     arrivals: list[Packet]
     beacons: list[Packet]
+    # What the owner has decided about the tick's streams.
+    branches: list[Branch]
 
 
 def create_collectors(scenario: Scenario) -> dict[str, LinkCollector]:
@@ -32,32 +35,33 @@ def create_collectors(scenario: Scenario) -> dict[str, LinkCollector]:
     return {name: link.collector for name, link in links.items()}
 
 
-def process_tick(collector: LinkCollector, second: int, arrivals: list[Packet]) -> list[Packet]:
+def process_tick(collector: LinkCollector, tick: Tick) -> list[Packet]:
     """Return the tick's beacons. Its records are durable at once."""
-    step = collector.advance(second, arrivals)
-    collector.confirm_records(step.records)
+    step = collector.advance(tick.second, tick.arrivals)
+    collector.confirm_records(step.records + tick.branches)
     return step.beacons
 
 
 def record_ticks(scenario: Scenario, seconds: int) -> list[Tick]:
-    collectors, ticks = create_collectors(scenario), []
-    configs = build_link_configs(scenario, DEFAULT_MAX_AGE)
+    configs, ticks = build_link_configs(scenario, DEFAULT_MAX_AGE), []
+    links = create_local_links(configs, scenario.start)
     fields = {link: create_field(scenario, config) for link, config in configs.items()}
     for _ in range(seconds):
         for link, field in fields.items():
             arrivals = field.run_second()
-            beacons = process_tick(collectors[link], field.second, arrivals)
+            records, beacons = links[link].advance(field.second, arrivals)
             for beacon in beacons:
                 field.transmit_beacon(beacon)
-            ticks.append(Tick(link, field.second, arrivals, beacons))
+            branches = [each for each in records if isinstance(each, Branch)]
+            ticks.append(Tick(link, field.second, arrivals, beacons, branches))
     return ticks
 
 
 def replay_ticks(collectors: dict[str, LinkCollector], ticks: list[Tick]) -> Counter[str]:
     """Return the sum of the collectors' counters after `ticks`."""
-    for link, second, arrivals, beacons in ticks:
-        if process_tick(collectors[link], second, arrivals) != beacons:
-            raise RuntimeError(f"the replay of {link=} differs from its recording in {second=}")
+    for tick in ticks:
+        if process_tick(collectors[tick.link], tick) != tick.beacons:
+            raise RuntimeError(f"the replay differs from its recording in {tick[:2]}")
     return sum((Counter(each.get_status().counters) for each in collectors.values()), Counter())
 
 

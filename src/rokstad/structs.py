@@ -4,15 +4,16 @@ A link yields a few blocks per second, too few for NumPy, and the interpreter wo
 each than its search does. So the state that every block touches is in C structs, and the methods
 that run for every block are kernels. Rare decisions use the same objects from Python.
 
-| Method or property    | Called from Python | Called from a kernel    |
-|-----------------------|--------------------|-------------------------|
-| Undecorated           | Interpreted        | Compiled into the caller|
-| A kernel              | Compiled           | Called through Python   |
-| `interpreted_method`  | Interpreted        | Called through Python   |
+| Method or property   | Called from Python | Called from a kernel     |
+|----------------------|--------------------|--------------------------|
+| Undecorated          | Interpreted        | Compiled into the caller |
+| A kernel             | Compiled           | Compiled into the caller |
+| `separate_kernel`    | Compiled           | Called through Python    |
+| `interpreted_method` | Interpreted        | Called through Python    |
 
-A call through Python takes under a microsecond. It keeps each kernel small, and so quick to
-compile. Its arguments are positional, its annotation gives the type of its result, and it must not
-keep an array argument, or replace an array that its caller is using.
+A call through Python takes under a microsecond. Its arguments are positional, and its annotation
+gives the type of its result. It must not keep an array argument, or replace an array that its
+caller is using.
 
 Numba's `jitclass` cannot be cached on disk, and Python reads a field of a `structref` through a
 kernel call. Here it reads a `ctypes` field.
@@ -29,9 +30,10 @@ from typing import Annotated, Any, TypeVar, cast
 import numpy as np
 from numba import extending, from_dtype
 from numba.core import types
+from numba.extending import is_jitted
 from numba.np.numpy_support import as_dtype
 
-from rokstad.arrays import INLINE_OPTIONS
+from rokstad.arrays import INLINE_OPTIONS, allocation_free_kernel
 from rokstad.struct_types import StructType, register_python_call
 
 _Class = TypeVar("_Class", bound=type)
@@ -41,13 +43,22 @@ _C_TYPES = {bool: ctypes.c_bool, int: ctypes.c_int64, float: ctypes.c_double}
 # The words of Numba's array representation, besides the shape and the strides.
 _ARRAY_WORDS = 5
 _OVERLOAD_OPTIONS = {"jit_options": INLINE_OPTIONS, "strict": False}
-_interpreted_methods: set[object] = set()
+# Makes a callable a method. A kernel's own `__get__` would double the cost of a call.
+_bind_in_c = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.py_object)(
+    ("PyInstanceMethod_New", ctypes.pythonapi)
+)
+_separate_methods: set[object] = set()
 
 
 def interpreted_method(function: _Function) -> _Function:
     """Let kernels call a method of a `compiled_struct` that Numba cannot, or need not, compile."""
-    _interpreted_methods.add(function)
+    _separate_methods.add(function)
     return function
+
+
+def separate_kernel(function: _Function) -> _Function:
+    """Like `allocation_free_kernel`, for a method too large to compile again in each caller."""
+    return allocation_free_kernel(interpreted_method(function))
 
 
 def compiled_struct(cls: _Class) -> _Class:
@@ -55,10 +66,12 @@ def compiled_struct(cls: _Class) -> _Class:
 
     A field is a `bool`, a 64-bit `int`, a `float`, a contiguous array, a struct or a list of
     structs. Scalars start at zero. The others must be assigned before a kernel reads them, and only
-    Python may assign them. A list must not be changed in place. Other attributes are Python's.
+    Python may assign them. A list must not be changed in place. Other attributes, and those that
+    have a default value, are Python's.
     """
     namespace = {name: each for name, each in vars(cls).items() if name != "__weakref__"}
     namespace.pop("__dict__", None)
+    namespace |= {name: _bind_in_c(each) for name, each in namespace.items() if is_jitted(each)}
     namespace |= {
         "__new__": _create_struct,
         "__reduce__": _reduce_struct,
@@ -67,6 +80,8 @@ def compiled_struct(cls: _Class) -> _Class:
     namespace |= {"__hash__": object.__hash__, "_fields_": [("python object", ctypes.c_void_p)]}
     fields = {}
     for name, annotation in inspect.get_annotations(cls).items():
+        if name in namespace:
+            continue
         field_type, c_name, c_type = _get_type(annotation), name, _C_TYPES.get(annotation)
         if c_type is None:
             word_count = _ARRAY_WORDS + 2 * field_type.ndim if hasattr(field_type, "ndim") else 1
@@ -134,7 +149,7 @@ def _register_member(type_class: type[StructType], name: str, member: Any) -> No
         )
     elif not inspect.isfunction(function := getattr(member, "py_func", member)):
         return
-    elif function is not member or function in _interpreted_methods:
+    elif function in _separate_methods:
         register_python_call(
             type_class, name, lambda: _get_type(function.__annotations__["return"])
         )

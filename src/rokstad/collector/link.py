@@ -269,7 +269,9 @@ class LinkCollector:
         due_before = self.second - self._config.max_age
         header_size = HEADER_BYTES + self._config.budget.packet_overhead_bytes
         size = message_size = 0.0
-        for row, interval in zip(self._sensors.rows, self._statistics.intervals, strict=True):
+        for row, interval in zip(
+            self._sensors.rows, self._statistics.intervals.tolist(), strict=True
+        ):
             end = due_before if row.sampled_until is None else min(due_before, row.sampled_until)
             count = row.series.count_outstanding(end)
             backlog += count / interval
@@ -377,7 +379,7 @@ class LinkCollector:
                 continue
             if scheduler.record_slot(slot, size):
                 if slot.block:
-                    statistics.record_slot(slot.copy_count, is_empty=not payloads)
+                    statistics.record_slot(slot.copy_count, not payloads)
                 self._dispatch_events(self.receiver.receive_slot(slot, payloads))
         # Two devices with one address collide, which looks like a weak path or an absence.
         for address in self._sensors.drain_outliers():
@@ -532,7 +534,9 @@ class LinkCollector:
         self._records += records
         for record in records:
             if isinstance(record, Block):
-                self._statistics.record_block(record, self.second)
+                self._statistics.record_block(
+                    record.stream_id, record.start, record.end, self.second
+                )
 
     def _plan_beacons(self) -> list[Packet]:
         scheduler = self.scheduler

@@ -4,6 +4,7 @@ from rokstad.collector import tuning
 from rokstad.protocol.beacon import EMPTY_BEACON_BYTES
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime
+from rokstad.structs import compiled_struct
 
 # The bytes of a first packet that do not grow with its block.
 HEADER_BYTES = 5
@@ -15,11 +16,18 @@ _USUAL_BLOCKS = 40
 _MIN_RECENT_BLOCKS = 8
 
 
+@compiled_struct
 class LoadEstimator:
     """The share of the airtime that one sensor's blocks take: `recent`, and `usual`."""
 
+    recent: float
+    usual: float
+    _byte_share: float
+    _cell_share: float
+    _sensor_count: int
+    _block_count: int
+
     def __init__(self, airtime: Airtime, sensor_count: int, block_length: int) -> None:
-        self.recent = self.usual = 0.0
         self._sensor_count, self._block_count = sensor_count, 0
         self._byte_share = 1 / airtime.budget.bytes_per_second / block_length
         self._cell_share = airtime.get_cell(_FRAMING_BYTES) / MICROSECONDS / block_length

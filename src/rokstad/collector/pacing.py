@@ -3,7 +3,7 @@
 import math
 
 from rokstad.collector import tuning
-from rokstad.collector.events import BlockId
+from rokstad.collector.accounts import Lateness
 from rokstad.collector.frames import GRANT_BITS, PlannedFrame, get_max_beacon_size
 from rokstad.protocol.beacon import EMPTY_BEACON_BYTES, MAX_COPY_COUNT, SYNC_BEACON_BYTES
 from rokstad.protocol.link import MICROSECONDS
@@ -15,10 +15,6 @@ from rokstad.protocol.schedule import (
     get_block_length,
 )
 
-# The late share is averaged over about this many blocks per sensor.
-_LATENESS_BLOCKS = 3
-# The lasting late share is averaged over about this many.
-_LASTING_LATENESS_BLOCKS = 150
 # A lag is steady if more than this share of it remains after a block length.
 _STEADY_LAG_SHARE = 0.6
 # The running averages over frames have this gain.
@@ -51,10 +47,7 @@ class Pacer:
         self.longest_frame_seconds = max(self.max_frame_seconds, 2 * BEACON_PERIOD_SECONDS)
         self._earlier_lag = (0, 0)
         self.queue_seconds, self._block_rate = 0.0, sensor_count / length
-        self._late_share = tuning.LATE_SHARE / 2
-        self._lasting_late_share = 0.0
-        self._late_gain = 1 / max(_LATENESS_BLOCKS * sensor_count, 100)
-        self._lasting_gain = 1 / (_LASTING_LATENESS_BLOCKS * sensor_count)
+        self.lateness = Lateness(max_age, sensor_count)
         # Per recent grant: the bytes of its beacon, and the airtime of its answer.
         self._grant_size, self._grant_us = (
             GRANT_BITS / 8,
@@ -66,9 +59,9 @@ class Pacer:
         """How long after its end a lost block may wait for a beacon."""
         max_seconds = min(tuning.MAX_WAIT_SECONDS, self._block_length / 4)
         # After a disturbance has spent the hours' allowance, waiting must make no reading late.
-        if self._lasting_late_share > tuning.LASTING_LATE_SHARE:
+        if self.lateness.lasting_share > tuning.LASTING_LATE_SHARE:
             max_seconds = min(max_seconds, self._max_age - self._block_length - RETRY_SECONDS)
-        return round(max_seconds * max(1 - (self._late_share / tuning.LATE_SHARE) ** 2, 0.0))
+        return round(max_seconds * max(1 - (self.lateness.share / tuning.LATE_SHARE) ** 2, 0.0))
 
     def choose_frame_seconds(self, *, is_leased: bool) -> int:
         """Return a frame's length. A longer one saves beacons, but delays its retries."""
@@ -107,14 +100,6 @@ class Pacer:
             cost_us = (self._grant_us + overhead_us / count) / (1 - loss**copy_count)
             options.append((cost_us, copy_count, size))
         return min(options)[1:]
-
-    def record_block(self, block: BlockId, second: int) -> None:
-        """Note a decoded block. A reading of exactly `max_age` is late once it is replicated."""
-        late_share = (second + 1 - self._max_age - block.start) / (block.end - block.start)
-        late_share = min(max(late_share, 0.0), 1.0)
-        self._lasting_late_share += self._lasting_gain * (late_share - self._lasting_late_share)
-        self._late_share += self._late_gain * (late_share - self._late_share)
-        self._late_share = min(self._late_share, 2 * tuning.LATE_SHARE)
 
     def record_lags(self, lags: list[int]) -> None:
         """Note for how long each block that got no airtime has been due."""

@@ -401,8 +401,7 @@ class Receiver:
             group
             and (cost := group.observe_block(index, block.start, symbols, prediction)) is not None
         ):
-            jump_probability = group.estimate_jump_probability(index, 1)
-            fit = events.ModelFit(cost, group.is_settled, jump_probability)
+            fit = events.ModelFit(cost, *group.describe_fit(index))
             if not reception.rate.grant:
                 self._updated_groups.add(group)
         body_size = None

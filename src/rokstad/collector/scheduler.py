@@ -9,6 +9,7 @@ import numpy as np
 
 from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
 from rokstad.collector import events, tuning
+from rokstad.collector.accounts import BlockAccounts
 from rokstad.collector.acknowledgements import Acknowledger
 from rokstad.collector.coverage import UNBOUNDED
 from rokstad.collector.envelopes import EnvelopePlanner
@@ -100,6 +101,7 @@ class Scheduler:
         self.rotation, length, count = self._grid.rotation, self._grid.block_length, len(table.rows)
         self._load = LoadEstimator(self._airtime, count, length)
         self._pacer = Pacer(self._airtime, config.max_age, count)
+        self.accounts = BlockAccounts(self._load, self._pacer.lateness, length)
         self.acknowledger = Acknowledger(table.rows, length, second)
         self._duty = DutyCredit(config.budget, second, has_credit=True)
         self._credits_us = dict.fromkeys(Need, 0.0)
@@ -238,7 +240,8 @@ class Scheduler:
         row.unaccounted_us += self._airtime.get_cell(slot.size)
         # A sensor that is still acquiring the session says nothing about the radio.
         if is_answered or (is_due and not self._sync_count):
-            self.table.record_slot(row, slot, self._second, is_answered=is_answered)
+            frame_second = self._second if slot.beacon_second is None else slot.beacon_second
+            self.table.record_slot(row, frame_second, slot.copy_count, self._second, is_answered)
         if grant:
             self.table.changed.add(row.address)
             # The whole grant was charged with its beacon, so a shorter answer gets a refund.
@@ -394,19 +397,13 @@ class Scheduler:
 
     def _close_block(self, row: SensorRow, event: events.BlockDecoded) -> None:
         block, transfer, last_symbol = event.block, event.transfer, event.symbols.item(-1)
-        state, span = row.blocks.pop(block, None), len(event.symbols) / self._grid.block_length
-        size = event.body_size
+        state, size = row.blocks.pop(block, None), event.body_size
         if size is None:
             size = transfer.first_size + transfer.retry_bits // 8 - HEADER_BYTES
-        row.record_block(span, size, state.packet_count - 1 if state else 0)
-        self._load.record_block(
-            size / span if span >= 0.5 else row.body_size, 1 + transfer.retry_count
-        )
-        is_on_frontier = (
-            block.end >= self._frontier - tuning.FRONTIER_BLOCKS * self._grid.block_length
-        )
-        if is_on_frontier and row.paid_us <= self._second * MICROSECONDS:
-            self._pacer.record_block(block, self._second)
+        self.accounts.record_block(
+            row, block.start, block.end, size, state.packet_count - 1 if state else 0,
+            transfer.retry_count, self._frontier, self._second,
+        )  # fmt: skip
         if event.newest and not row.is_weak:
             self._sweep.record_trailer(self._second - row.newest_second)
             row.newest_second = max(event.newest.second, row.newest_second)

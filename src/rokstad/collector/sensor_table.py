@@ -11,16 +11,18 @@
 import enum
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
+from rokstad.arrays import allocation_free_kernel
 from rokstad.collector import tuning
 from rokstad.collector.coverage import UNBOUNDED, Series
-from rokstad.collector.events import BlockId, Progress, Slot
+from rokstad.collector.events import BlockId, Progress
 from rokstad.collector.rate_table import RateEntry
 from rokstad.protocol.beacon import RateCommand
 from rokstad.protocol.duty_cycle import DutyCredit
 from rokstad.protocol.grants import GrantKind
 from rokstad.protocol.link import MICROSECONDS, RadioBudget
+from rokstad.structs import compiled_struct, interpreted_method
 
 # A shorter run of empty slots never makes a sensor unresponsive.
 _MIN_UNRESPONSIVE_SLOTS = 4
@@ -64,37 +66,44 @@ class OpenBlock:
     is_held: bool = False
 
 
-@dataclass(slots=True)
+@compiled_struct
 class SensorRow:
     """One sensor. `series` and `rate` have other owners, and are only read."""
 
     address: int
-    series: Series
-    rate: RateEntry
     duty: DutyCredit
     answer_count: int
-    # When it last reported its newest reading, or returned from a long absence.
-    newest_second: int
-    presence: Presence = Presence.PRESENT
+    # Whether its `presence` is PRESENT, and whether it is asked for more than its presence.
+    is_present: bool
+    is_reachable: bool
     # The current run of empty slots, its start, and the usual length of such a run.
-    miss_count: int = 0
-    miss_second: int = 0
-    mean_misses: float = 0.0
+    miss_count: int
+    miss_second: int
+    mean_misses: float
     # The share of its slots that stayed empty while other sensors were heard.
-    own_loss: float = 0.0
+    own_loss: float
     # The log-likelihood ratio of a weak path against the link's loss, and the decision.
-    weak_evidence: float = 0.0
-    is_weak: bool = False
+    weak_evidence: float
+    is_weak: bool
     # The frame of the last counted slot. A lost beacon empties all the slots that it grants.
-    frame_second: int | None = None
-    has_heard_session: bool = False
+    frame_second: int
+    has_heard_session: bool
+    wrong_tag_count: int
+    # The link time at which it will have paid for its single grants with its share of the airtime.
+    paid_us: float
+    # The airtime since its last decoded block.
+    unaccounted_us: int
+    # Per block length: the bytes after the tag, the further packets, and the airtime.
+    block_count: int
+    body_size: float
+    retry_count: float
+    airtime_us: float
+
+    presence: Presence = Presence.PRESENT
     # Where its series ends, if it has stopped sampling.
     sampled_until: int | None = None
-    blocks: dict[BlockId, OpenBlock] = field(default_factory=dict)
     # Whether it has been far behind the frontier, and has not reached it since.
     is_behind: bool = False
-    # By kind of report or call: the second in which the last one was due.
-    answer_seconds: dict[GrantKind, int] = field(default_factory=dict)
     # A report that is needed although the state of `series` and `rate` does not show it.
     needed_report: GrantKind | None = None
     # The stream report that is needed: its depth, and how often it will still be granted.
@@ -114,23 +123,24 @@ class SensorRow:
     # The reading of an alert that is to be acknowledged.
     alert_second: int | None = None
     has_long_readings: bool = False
-    wrong_tag_count: int = 0
     # Its blocks are not requested before this second.
     resume_second: int = -UNBOUNDED
-    # The link time at which it will have paid for its single grants with its share of the airtime.
-    paid_us: float = -math.inf
-    # The airtime since its last decoded block.
-    unaccounted_us: int = 0
-    # Per block length: the bytes after the tag, the further packets, and the airtime.
-    block_count: int = 0
-    body_size: float = 0.0
-    retry_count: float = 0.0
-    airtime_us: float = 0.0
 
-    @property
-    def is_reachable(self) -> bool:
-        """Whether the sensor is asked for more than its presence."""
-        return self.presence is Presence.PRESENT or self.presence is Presence.UNRESPONSIVE
+    def __init__(
+        self, address: int, series: Series, rate: RateEntry, duty: DutyCredit, newest_second: int
+    ) -> None:
+        self.address, self.series, self.rate, self.duty = address, series, rate, duty
+        self.answer_count, self.frame_second, self.paid_us = (
+            bool(series.known),
+            -UNBOUNDED,
+            -math.inf,
+        )
+        self.is_present = self.is_reachable = True
+        # When it last reported its newest reading, or returned from a long absence.
+        self.newest_second = newest_second
+        self.blocks: dict[BlockId, OpenBlock] = {}
+        # By kind of report or call: the second in which the last one was due.
+        self.answer_seconds: dict[GrantKind, int] = {}
 
     @property
     def is_identifying(self) -> bool:
@@ -140,16 +150,14 @@ class SensorRow:
     @property
     def loss(self) -> float:
         """The share of its recent slots that stayed empty."""
-        misses = max(self.mean_misses, self.miss_count * (self.presence is not Presence.PRESENT))
+        misses = max(self.mean_misses, self.miss_count * (not self.is_present))
         return misses / (1 + misses)
 
     @property
     def needs_sync(self) -> bool:
         """Whether the sensor may lack the time or the session."""
         is_new = self.miss_count > 2 and not self.has_heard_session
-        return is_new or not (
-            self.presence is Presence.PRESENT or (self.is_weak and self.is_reachable)
-        )
+        return is_new or not (self.is_present or (self.is_weak and self.is_reachable))
 
     def record_block(self, span: float, body_size: float, retry_count: int) -> None:
         """Note a decoded block of `span` block lengths. A short one says little."""
@@ -163,6 +171,7 @@ class SensorRow:
         self.unaccounted_us = self.wrong_tag_count = 0
 
 
+@compiled_struct
 class SensorTable:
     """`changed` is a superset of the addresses that have a request.
 
@@ -170,13 +179,25 @@ class SensorTable:
     of a beacon help against that, but not against bursts.
     """
 
+    rows: list[SensorRow]
+    loss: float
+    reachable_count: int
+    # The usual run of empty slots before a weak sensor answers.
+    weak_misses: float
+    _slot_count: int
+    _heard_count: int
+    _weak_count: int
+    # The link's current run of empty slots, and its run of answered ones.
+    _miss_count: int
+    _answer_count: int
+
     def __init__(
         self, series: Sequence[Series], rates: Sequence[RateEntry], budget: RadioBudget,
         block_length: int, second: int,
     ) -> None:  # fmt: skip
         self.rows = [
             SensorRow(
-                address, each, rates[address], DutyCredit(budget, second), bool(each.known),
+                address, each, rates[address], DutyCredit(budget, second),
                 second - block_length * bool(each.known),
             )
             for address, each in enumerate(series)
@@ -185,12 +206,9 @@ class SensorTable:
         self.loss, self.reachable_count, self.reachable_second = _INITIAL_LOSS, len(series), second
         self._block_length, self._slot_count = block_length, _INITIAL_LOSS_SLOTS
         self._heard_count = sum(row.answer_count for row in self.rows)
-        # The link's current run of empty slots, its start, and its run of answered ones.
-        self._miss_count, self._miss_second, self._answer_count = 0, second, 0
+        # The start of the link's current run of empty slots.
+        self._miss_second = second
         self._outliers: list[int] = []
-        self._weak_count = 0
-        # The usual run of empty slots before a weak sensor answers.
-        self.weak_misses = 0.0
         # The sensors that became absent with the whole link, until it has recovered.
         self._silenced_rows: list[SensorRow] = []
 
@@ -211,7 +229,8 @@ class SensorTable:
             # Its first block has a trailer, so a report waits for most of a round.
             row.newest_second = second - self._block_length // 4
         self.reachable_count -= row.is_reachable
-        row.presence = presence
+        row.presence, row.is_present = presence, presence is Presence.PRESENT
+        row.is_reachable = row.is_present or presence is Presence.UNRESPONSIVE
         self.reachable_count += row.is_reachable
         self.changed.add(row.address)
         if not row.is_reachable:
@@ -242,28 +261,34 @@ class SensorTable:
         paid_us = max(row.paid_us, now_us - _BURST_BLOCKS * self._block_length * MICROSECONDS)
         return paid_us + self._get_payment_time(cell_us) <= now_us
 
-    def record_slot(self, row: SensorRow, slot: Slot, second: int, *, is_answered: bool) -> None:
-        """Note whether a slot in which the sensor was due had a packet."""
-        frame_second = second if slot.beacon_second is None else slot.beacon_second
+    @allocation_free_kernel
+    def record_slot(
+        self, row: SensorRow, frame_second: int, copy_count: int, second: int, is_answered: bool
+    ) -> None:
+        """Note whether a slot in which the sensor was due had a packet.
+
+        The beacon of `frame_second` granted it, in `copy_count` copies. A standing one has none.
+        """
         if row.frame_second == frame_second and not (is_answered and row.miss_count):
             return
         row.frame_second = frame_second
-        miss_probability = self.get_miss_probability(slot.copy_count)
+        miss_probability = self.get_miss_probability(copy_count)
         is_typical = not row.is_weak or 2 * self._weak_count > self.reachable_count
-        if row.presence is Presence.PRESENT and is_typical and not self._miss_count:
+        if row.is_present and is_typical and not self._miss_count:
             self._slot_count = min(self._slot_count + 1, _LOSS_MEMORY_SLOTS)
             self.loss += ((not is_answered) - miss_probability) / self._slot_count
             self.loss = min(max(self.loss, 0.0), _MAX_LOSS)
         # A run of the whole link's empty slots says nothing about one sensor.
         if row.answer_count and self._miss_count <= row.miss_count and self.reachable_count:
             row.own_loss += ((not is_answered) - row.own_loss) / _MEMORY_BLOCKS
-            self._outliers += [row.address] * (row.own_loss > (1 + miss_probability) / 2)
-            self._weigh_slot(row, miss_probability, is_answered=is_answered)
+            if row.own_loss > (1 + miss_probability) / 2:
+                self._add_outlier(row.address)
+            self._weigh_slot(row, miss_probability, is_answered)
         if not is_answered:
             self._answer_count = 0
             self._record_miss(row, second, miss_probability)
             return
-        miss_count: float = row.miss_count
+        miss_count = float(row.miss_count)
         if miss_count:
             miss_count = min(miss_count, 2 * self._get_miss_limit(row, miss_probability))
         self._heard_count += not row.answer_count
@@ -273,8 +298,18 @@ class SensorTable:
         row.mean_misses += (miss_count - row.mean_misses) / weight
         self.weak_misses += row.is_weak * (miss_count - self.weak_misses) / _MEMORY_BLOCKS
         row.miss_count = self._miss_count = 0
-        row.has_heard_session |= slot.copy_count > 0
-        rows, self._answer_count = [row], self._answer_count + 1
+        row.has_heard_session |= copy_count > 0
+        self._answer_count += 1
+        if self._answer_count == _RECOVERY_ANSWERS or not row.is_present:
+            self._restore_presence(row, frame_second)
+
+    @interpreted_method
+    def _add_outlier(self, address: int) -> None:
+        self._outliers.append(address)
+
+    @interpreted_method
+    def _restore_presence(self, row: SensorRow, frame_second: int) -> None:
+        rows = [row]
         # Consecutive answers show that the radio has recovered, so the others need no call.
         if self._answer_count == _RECOVERY_ANSWERS:
             rows += (each for each in self._silenced_rows if each.presence is Presence.ABSENT)
@@ -283,7 +318,7 @@ class SensorTable:
             if each.presence is not Presence.PRESENT:
                 self.set_presence(each, Presence.PRESENT, frame_second)
 
-    def _weigh_slot(self, row: SensorRow, miss_probability: float, *, is_answered: bool) -> None:
+    def _weigh_slot(self, row: SensorRow, miss_probability: float, is_answered: bool) -> None:
         """Test sequentially whether the sensor answers only half as often as the others."""
         usual = max(miss_probability, 0.05)
         evidence = row.weak_evidence + math.log(0.5 if is_answered else (1 + usual) / 2 / usual)
@@ -297,8 +332,11 @@ class SensorTable:
 
     def _get_miss_limit(self, row: SensorRow, miss_probability: float) -> float:
         probability = max(row.mean_misses / (1 + row.mean_misses), miss_probability, 0.01)
-        return max(math.log(tuning.ABSENCE_PROBABILITY, probability), _MIN_UNRESPONSIVE_SLOTS)
+        return max(
+            math.log(tuning.ABSENCE_PROBABILITY) / math.log(probability), _MIN_UNRESPONSIVE_SLOTS
+        )
 
+    @interpreted_method
     def _record_miss(self, row: SensorRow, second: int, miss_probability: float) -> None:
         if row.presence is Presence.PRESENT and not row.miss_count:
             row.miss_second = second

@@ -3,7 +3,7 @@
 from rokstad.collector.events import BlockId
 from rokstad.prediction.anchors import Anchors
 from rokstad.prediction.group import Group
-from rokstad.prediction.neighbourhood import Neighbourhood
+from rokstad.prediction.neighbourhood import Neighbourhood, create_anchors
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.schedule import BlockGrid
 
@@ -14,7 +14,7 @@ class SideInformation:
     def __init__(self, config: LinkConfig, neighbourhood: Neighbourhood | None) -> None:
         self._link, self._neighbourhood = config.link, neighbourhood
         self._is_slow = [sensor.interval_seconds > 1 for sensor in config.sensors]
-        self._anchors = None if neighbourhood else Anchors(BlockGrid.from_config(config))
+        self._anchors = None if neighbourhood else create_anchors(BlockGrid.from_config(config))
 
     @property
     def anchors(self) -> Anchors:

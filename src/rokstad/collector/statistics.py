@@ -3,9 +3,12 @@
 from collections import Counter
 from functools import cache
 
+import numpy as np
+
+from rokstad.arrays import IntArray, allocation_free_kernel
 from rokstad.collector.status import LinkStatus
 from rokstad.protocol.link import LinkConfig
-from rokstad.protocol.records import Block
+from rokstad.structs import compiled_struct
 
 # The time constant of the running sums.
 _AVERAGE_SECONDS = 300
@@ -22,18 +25,34 @@ def _get_counter_keys(purpose: str) -> tuple[str, str]:
     return f"{purpose}_packets", f"{purpose}_bytes"
 
 
+@compiled_struct
 class LinkStatistics:
     """`intervals` has each sensor's seconds per reading."""
 
+    intervals: IntArray
+    _max_age: int
+    # The counters that kernels update.
+    _block_count: int
+    _reading_count: int
+    _empty_slot_count: int
+    # Running sums.
+    _seconds: float
+    _uplink_bytes: float
+    _downlink_bytes: float
+    _readings: float
+    _late_readings: float
+    _slots: float
+    _empty_slots: float
+    _recent_seconds: float
+    _recent_readings: float
+
     def __init__(self, config: LinkConfig) -> None:
         self.counters: Counter[str] = Counter()
-        self.intervals = [sensor.interval_seconds for sensor in config.sensors]
+        self.intervals = np.array([sensor.interval_seconds for sensor in config.sensors], np.int64)
         self._last_arrival_second: int | None = None
         self._budget, self._max_age = config.budget, config.max_age
-        self._seconds = self._uplink_bytes = self._downlink_bytes = 0.0
-        self._readings = self._late_readings = self._slots = self._empty_slots = 0.0
-        self._recent_seconds = self._recent_readings = 0.0
 
+    @allocation_free_kernel
     def advance_time(self, seconds: int) -> None:
         """Age the running sums."""
         decay = (1 - 1 / _AVERAGE_SECONDS) ** seconds
@@ -64,27 +83,27 @@ class LinkStatistics:
             self._downlink_bytes += size
         else:
             self._uplink_bytes += size
-            self.counters["retries"] += purpose in ("increment", "fallback")
         if purpose == "envelope":
             # A round of envelopes happens once, so its time says nothing about throughput.
             self._recent_seconds -= size / self._budget.bytes_per_second
 
-    def record_slot(self, copy_count: int, *, is_empty: bool) -> None:
+    @allocation_free_kernel
+    def record_slot(self, copy_count: int, is_empty: bool) -> None:
         """Count a slot for a block. A granted one is also empty if all `copy_count` are lost."""
         unheard = self.get_loss() ** copy_count if copy_count else 0.0
         self._slots += 1 - unheard
         self._empty_slots = max(self._empty_slots + is_empty - unheard, 0.0)
-        self.counters["retries"] += is_empty
+        self._empty_slot_count += is_empty
 
-    def record_block(self, block: Block, second: int) -> None:
+    @allocation_free_kernel
+    def record_block(self, address: int, start: int, end: int, second: int) -> None:
         """Count verified readings, and those among them that are older than `max_age`."""
-        length, interval = block.end - block.start, self.intervals[block.stream_id]
-        self.counters["blocks"] += 1
-        self.counters["readings"] += length
+        length, interval = end - start, self.intervals[address]
+        self._block_count += 1
+        self._reading_count += length
         self._readings += length / interval
         self._recent_readings += length / interval
-        if (late_seconds := second - self._max_age - block.start) > 0:
-            self._late_readings += min(late_seconds, length) / interval
+        self._late_readings += min(max(second - self._max_age - start, 0), length) / interval
 
     def get_loss(self) -> float:
         """Return the share of the uplink packets that were lost."""
@@ -105,6 +124,8 @@ class LinkStatistics:
         is_catching_up = surplus > 0.02 * sample_rate and available_backlog > 0
         catch_up_seconds = available_backlog / surplus if is_catching_up else None
         is_busy = budget_used > _BUSY_SHARE
+        retry_count = self.counters["increment_packets"] + self.counters["fallback_packets"]
+        counts = {"blocks": self._block_count, "readings": self._reading_count}
         return LinkStatus(
             second=second,
             last_arrival_second=self._last_arrival_second,
@@ -115,5 +136,7 @@ class LinkStatistics:
             backlog_readings=backlog,
             catch_up_seconds=catch_up_seconds if backlog else 0.0,
             is_overloaded=is_busy and late_fraction > _LATE_LIMIT and not is_catching_up,
-            counters=dict(self.counters),
+            counters=dict(self.counters)
+            | counts
+            | {"retries": retry_count + self._empty_slot_count},
         )

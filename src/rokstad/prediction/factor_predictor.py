@@ -38,7 +38,7 @@ from rokstad.prediction.history import History
 from rokstad.prediction.sensor_table import SensorTable
 from rokstad.prediction.shapes import ShapeChoice
 from rokstad.prediction.window import TimeWindow
-from rokstad.structs import compiled_struct, interpreted_method
+from rokstad.structs import compiled_struct, interpreted_method, separate_kernel
 
 _ACTIVITY_TOLERANCE = 0.02
 # The lower limit of the variance of a factor's one-step prediction.
@@ -94,7 +94,7 @@ class FactorPredictor:
         self.sensors.state_seconds[:] = state_second
         self._fitter.postpone_fit(self.row_count // 3)
 
-    @allocation_free_kernel
+    @separate_kernel
     def predict_block(self, index: int, start: int, end: int) -> path.Prediction | None:
         """Return the prediction from the neighbours known now, or None without a model."""
         if not self._is_modelled[index]:
@@ -162,7 +162,7 @@ class FactorPredictor:
         level = self.sensors.states[index, factor_path.LEVEL]
         return sensor_model.compute_entropies(side, get_table(self.shape.index), level)
 
-    @allocation_free_kernel
+    @separate_kernel
     def learn_block(
         self, index: int, start: int, symbols: IntArray, prediction: path.Prediction,
         trace: FloatArray,

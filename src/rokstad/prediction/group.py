@@ -16,7 +16,7 @@ from rokstad.prediction.model_evaluation import ModelEvaluations
 from rokstad.prediction.readings import Readings
 from rokstad.prediction.recovery import DISTURBANCE_SECONDS
 from rokstad.prediction.regression_predictor import RegressionPredictor
-from rokstad.structs import compiled_struct, interpreted_method
+from rokstad.structs import compiled_struct, interpreted_method, separate_kernel
 
 # Between reviews of the models: in general, and while the field is steady.
 _REVIEW_SECONDS = (6, 18)
@@ -136,6 +136,11 @@ class Group:
             return 0.0
         return self._factors.sensors.estimate_jump_probability(index, length)
 
+    @allocation_free_kernel
+    def describe_fit(self, index: int) -> tuple[bool, float]:
+        """Return `is_settled`, and the probability of a jump in the sensor's next reading."""
+        return self.is_settled, self.estimate_jump_probability(index, 1)
+
     def observe_block(
         self, index: int, start: int, symbols: IntArray, prediction: Prediction | None = None
     ) -> float | None:
@@ -146,7 +151,7 @@ class Group:
         cost = self.learn_block(index, start, symbols, prediction or get_empty_prediction())
         return None if math.isnan(cost) else cost
 
-    @allocation_free_kernel
+    @separate_kernel
     def learn_block(self, index: int, start: int, symbols: IntArray, last: Prediction) -> float:
         """Like `observe_block`, with an empty `last` prediction and NaN instead of None."""
         self._is_faulty[index] = has_implausible_jumps(symbols)

@@ -63,6 +63,11 @@ def plan_neighbourhoods(links: Mapping[str, Sequence[SensorInfo]]) -> list[tuple
     return neighbourhoods
 
 
+def create_anchors(grid: BlockGrid) -> Anchors:
+    """Return the empty anchors of the link that has `grid`."""
+    return Anchors([each.phase for each in grid.positions], grid.block_length)
+
+
 def _plan_groups(sensors: Sequence[SensorInfo]) -> list[list[SensorInfo]]:
     """Return one group per kind. Rare kinds are pooled, since they may share drivers."""
     counts = Counter(sensor.kind for sensor in sensors)
@@ -155,7 +160,7 @@ class Neighbourhood:
         self._grids = {
             link: BlockGrid(link, len(sensors), max_age) for link, sensors in links.items()
         }
-        self._anchors = {link: Anchors(grid) for link, grid in self._grids.items()}
+        self._anchors = {link: create_anchors(grid) for link, grid in self._grids.items()}
         groups = _plan_groups([sensor for link in sorted(links) for sensor in links[link]])
         phases = []
         for number, members in enumerate(groups):

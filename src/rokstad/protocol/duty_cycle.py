@@ -1,18 +1,23 @@
 """A transmitter's share of any hour, as a token bucket that needs no history."""
 
 from rokstad.protocol.link import MICROSECONDS, RadioBudget
+from rokstad.structs import compiled_struct
 
 # The bucket holds the allowance of this many seconds, a tenth of an hour.
 _BURST_SECONDS = 360
 
 
+@compiled_struct
 class DutyCredit:
     """It fills at nine tenths of the duty cycle, so its depth and rate stay within an hour's limit.
 
     It starts empty unless it `has_credit`, so that restarts gain no airtime.
     """
 
-    __slots__ = ("_credit_us", "_rate_us", "_second", "depth_us")
+    depth_us: int
+    _credit_us: int
+    _rate_us: int
+    _second: int
 
     def __init__(self, budget: RadioBudget, second: int, *, has_credit: bool = False) -> None:
         duty_us = round(budget.downlink_duty_cycle * MICROSECONDS)

@@ -10,7 +10,8 @@ import struct
 import msgspec
 import numpy as np
 
-from rokstad.arrays import IntArray
+from rokstad.arrays import IntArray, allocation_free_kernel
+from rokstad.codec.escapes import count_bits
 from rokstad.codec.quantizer import INDEX_LIMIT, MISSING, OVERWRITTEN
 from rokstad.protocol import fields
 from rokstad.protocol.beacon import pack_context
@@ -63,13 +64,15 @@ def get_sort_key(symbol: int) -> int:
     return symbol ^ _MAX_SYMBOL if symbol < -INDEX_LIMIT else symbol
 
 
+@allocation_free_kernel
 def measure_roughness(symbols: IntArray) -> int:
     """Return twice the logarithm of the summed absolute second differences of the last symbols."""
-    tail, total = symbols[-ROUGHNESS_SECONDS:].tolist(), 0
-    for first, middle, last in zip(tail, tail[1:], tail[2:], strict=False):
+    total = 0
+    for index in range(max(len(symbols) - ROUGHNESS_SECONDS, 0), len(symbols) - 2):
+        first, middle, last = symbols[index], symbols[index + 1], symbols[index + 2]
         if min(first, middle, last) > -INDEX_LIMIT and max(first, middle, last) < INDEX_LIMIT:
             total += abs(first - 2 * middle + last)
-    return (min(total, (1 << 31) - 1) ** 2).bit_length()
+    return count_bits(min(total, (1 << 31) - 1) ** 2)
 
 
 def create_envelope(start: int, symbols: IntArray, bounds: Range | None) -> EnvelopeReport:

@@ -46,14 +46,14 @@ def record_signatures() -> str:
 def list_signatures() -> str:
     """Return a line for each signature that this process has compiled or loaded."""
     lines = {
-        json.dumps([f"{value.__module__}:{value.__qualname__}", *map(encode_type, signature)])
+        json.dumps([f"{kernel.__module__}:{kernel.__qualname__}", *map(encode_type, signature)])
         + "\n"
         for name, module in list(sys.modules.items())
         if name.startswith("rokstad.")
         for member in vars(module).values()
         for value in (vars(member).values() if isinstance(member, type) else [member])
-        if isinstance(value, Dispatcher)
-        for signature in value.signatures
+        if isinstance(kernel := getattr(value, "__func__", value), Dispatcher)
+        for signature in kernel.signatures
     }
     return "".join(sorted(lines))
 
