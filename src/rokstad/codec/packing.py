@@ -10,11 +10,12 @@ import numpy as np
 from rokstad.arrays import ByteArray, IntArray, allocation_free_kernel, inline_kernel, kernel
 from rokstad.codec.quantizer import MISSING
 
-_MAX_VARINT_BYTES = 10
+MAX_SYMBOL_BYTES = 10
 
 
 @allocation_free_kernel
-def _pack_symbols(symbols: IntArray, output: ByteArray) -> int:
+def write_symbols(symbols: IntArray, output: ByteArray) -> int:
+    """Write the payload of a block to the start of `output`, and return its size."""
     size = previous = 0
     for symbol in symbols:
         difference = symbol - previous
@@ -68,8 +69,8 @@ def find_symbol_range(payload: bytes) -> tuple[int, int]:
 
 def pack_symbols(symbols: IntArray) -> bytes:
     """Return the payload of a block."""
-    output = np.empty(_MAX_VARINT_BYTES * len(symbols), np.uint8)
-    return output[: _pack_symbols(np.ascontiguousarray(symbols), output)].tobytes()
+    output = np.empty(MAX_SYMBOL_BYTES * len(symbols), np.uint8)
+    return output[: write_symbols(np.ascontiguousarray(symbols), output)].tobytes()
 
 
 def unpack_symbols(payloads: Sequence[bytes]) -> IntArray:

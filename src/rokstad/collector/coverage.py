@@ -155,6 +155,17 @@ class Series:
                 records += self.record_bounds(address, high, high)
         return records
 
+    def can_append(self, start: int, end: int) -> bool:
+        """Return whether `[start, end)` is to be collected, and all before it is known."""
+        is_collected = self.valid_from <= start >= self._horizon and end <= self.valid_until
+        return is_collected and self.prefix_end == start == self.known[-1][1]
+
+    def append_range(self, end: int) -> None:
+        """Mark the seconds before `end` as known, where `can_append` has allowed that."""
+        start, previous_end = self.known[-1]
+        self.known[-1], self.prefix_end = (start, end), end
+        self._known_count += end - previous_end
+
     def record_newest(self, reading: NewestReading, limits: Limits) -> list[Record]:
         """Return the records for `reading`. One that crosses `limits` is also a block."""
         end, previous = self.known_end, self.newest
@@ -172,7 +183,8 @@ class Series:
     def confirm_range(self, start: int, end: int) -> None:
         """Note that `[start, end)` is on a majority of replicas."""
         add_range(self.durable, start, end)
-        self._add_known(start, end)
+        if not (self.known and self.known[-1][0] <= start and end <= self.known[-1][1]):
+            self._add_known(start, end)
 
     def confirm_start(self, start: int) -> None:
         """Note that the series start `start` is on a majority of replicas."""

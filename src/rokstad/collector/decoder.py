@@ -53,7 +53,10 @@ class Decoder(msgspec.Struct):
         """Return the symbols of a complete body, if they match its tag."""
         body, length = bytes(reception.body), block.end - block.start
         symbols = decode_body(body, length, interval_seconds, reception.previous)
-        return symbols if self._verify_symbols(block, reception, symbols) else None
+        if self._verify_symbols(block, reception, symbols):
+            return symbols
+        reception.rejected.append(symbols.tobytes())
+        return None
 
     def search_block(
         self, block: BlockId, reception: Reception, lanes: Lanes, group: Group,

@@ -24,6 +24,7 @@ from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
 from rokstad.collector.receiver import Receiver
+from rokstad.collector.routine import RoutinePath
 from rokstad.collector.scheduler import Scheduler
 from rokstad.collector.second_devices import SecondDevices
 from rokstad.collector.sensor_table import Presence, SensorTable
@@ -178,6 +179,10 @@ class LinkCollector:
             self.rate_controller, self._envelopes,
             was_leasing=has_lease or self._memory.has_lease,
             frame_seconds=self._memory.frame_seconds, second=second,
+        )  # fmt: skip
+        self._routine = RoutinePath(
+            self.receiver, self.scheduler, self.rate_controller, side_information,
+            self._statistics, self._envelopes.detector, self._airtime,
         )  # fmt: skip
         if open_grants or saved_memory or has_cells:
             self.scheduler.inherit_grants(known_grants)
@@ -365,7 +370,18 @@ class LinkCollector:
                 if not isinstance(alert, events.AlertVerified):
                     statistics.record_packet("malformed", payload)
         for slot in sorted(slots, key=lambda each: each.block or ()):
-            payloads = [each for at in set(slot.starts_us) for each in matched.get(at, ())]
+            payloads = matched.get(slot.starts_us[0], [])
+            if slot.starts_us[-1] != slot.starts_us[0]:
+                payloads = [each for at in set(slot.starts_us) for each in matched.get(at, ())]
+            elif (
+                len(payloads) == 1
+                and slot.block
+                and scheduler.is_routine(slot)
+                and slot.address not in self._directory.inquiries
+                and (record := self._routine.receive_block(slot.block, slot, payloads[0]))
+            ):
+                self._records.append(record)
+                continue
             size = len(payloads[0]) if payloads else 0
             if slot.grant and self._sensors.rows[slot.address].has_second_device:
                 if device := self._others.find_device(slot.grant):

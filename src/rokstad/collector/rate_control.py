@@ -55,8 +55,7 @@ class RateController:
         is_inherited = [entry.active.coding is not None for entry in table.entries]
         self._reviewer = RateReviewer(risk, self._costs, prices, layout, is_inherited)
         self._planner = GrantPlanner(self._costs, side_information, risk, prices)
-        self._learner = CostLearner(self._costs, self._reviewer)
-        self._unverified_counts = [0] * len(series)
+        self.learner = CostLearner(self._costs, self._reviewer)
         # None until the alarms have stated them. Until then, every sensor keeps its own.
         self._limits: Sequence[Limits] | None = None
         self._records: list[RateRecord] = []
@@ -91,7 +90,7 @@ class RateController:
         match event:
             case events.BlockDecoded(block=block, verified_rate=rate):
                 if rate is event.transfer.rate and not event.transfer.abandoned_bits:
-                    self._unverified_counts[block.address] = 0
+                    table.entries[block.address].unverified_count = 0
                 if rate and rate is table.entries[block.address].pending:
                     self._publish_record(table.adopt_rate(block.address, rate))
                 self._learn_block(event)
@@ -99,7 +98,7 @@ class RateController:
                 if self._allows_continuation(block):
                     self._refused_starts[block.address] = block.start
             case events.ReportVerified(report=RateReport() as report):
-                self._unverified_counts[event.address] = 0
+                table.entries[event.address].unverified_count = 0
                 self._publish_record(table.adopt_report(event.address, report))
                 self._update_setup(event.address)
             case events.CommandMissed(address=address):
@@ -108,9 +107,9 @@ class RateController:
             case events.PacketRefused(reason=events.Refusal.STALE_VERSION):
                 table.entries[event.address].is_doubted = True
             case events.PacketRefused(address=address, reason=events.Refusal.UNVERIFIED_RATE):
-                self._unverified_counts[address] += 1
                 entry = table.entries[address]
-                entry.is_doubted |= self._unverified_counts[address] > _MAX_UNVERIFIED_SLOTS
+                entry.unverified_count += 1
+                entry.is_doubted |= entry.unverified_count > _MAX_UNVERIFIED_SLOTS
                 entry.is_doubted |= entry.state is RateState.UNKNOWN
 
     def bind_stream(self, address: int, stream_id: int, second: int) -> None:
@@ -191,7 +190,7 @@ class RateController:
         if (
             is_bound
             and self._allows_continuation(block)
-            and self._side_information.anchors.get_previous(address, block.start) is not None
+            and self._side_information.get_previous(block) is not None
         ):
             kind = GrantKind.CONTINUATION
         # A series whose start is unknown has probably begun with this collector.
@@ -255,11 +254,11 @@ class RateController:
             return
         is_standing, is_whole = transfer.rate is not None, len(samples) == len(event.symbols)
         is_periodic = is_standing or (transfer.is_syndrome and transfer.abandoned_bits > 0)
-        self._learner.learn_transfer(
+        self.learner.learn_transfer(
             address, is_periodic, transfer.is_syndrome, transfer.is_truncated,
             transfer.retry_count, transfer.retry_bits,
         )  # fmt: skip
-        activity = self._learner.learn_samples(
+        activity = self.learner.learn_samples(
             address, block.end, samples, is_whole, transfer.retry_count,
             -1 if event.body_size is None else event.body_size,
             *(astuple(fit) if fit else (math.nan, False, 0.0)),

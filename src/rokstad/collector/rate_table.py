@@ -64,6 +64,8 @@ class RateEntry:
     proposal: RateCommand | None = None
     # Whether the sensor is to report its rate.
     is_doubted: bool = False
+    # The standing grants since the last one whose block verified.
+    unverified_count: int = 0
     # The highest version that has been active, with any device.
     highest_version: RateVersion = INITIAL_RATE.version
     # The `highest_version` that is on a majority. Unlike `active`, it never reverts.

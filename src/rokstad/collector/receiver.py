@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator, Sequence
 from msgspec.structs import replace
 
 from rokstad.arrays import IntArray
-from rokstad.codec.path_model import Prediction
 from rokstad.codec.quantizer import MISSING
 from rokstad.collector import events, tuning
 from rokstad.collector.decoder import Decoder
@@ -77,6 +76,29 @@ class Receiver:
         self._updated_groups: set[Group] = set()
         # By address: the packets that wait until the sensor has stated its rate.
         self._held_packets: dict[int, list[tuple[Slot, bytes]]] = {}
+        # The last result of `attempt_block`, and its slot.
+        self._attempt: tuple[Slot, Reception] | None = None
+
+    def attempt_block(self, block: BlockId, slot: Slot, payload: bytes) -> Reception | None:
+        """Try once to decode the packet of a standing grant, unless it may be no block.
+
+        If the caller does not take the result, `receive_slot` must follow, which continues it.
+        """
+        address = slot.address
+        if not 1 < len(payload) <= slot.size or reports.read_alert_address(payload) in (
+            address,
+            reports.get_restart_prefix(address),
+        ):
+            return None
+        try:
+            rate = self._match_rate(address, payload)
+            reception = rate and self._create_standing_reception(block, rate, payload)
+        except MalformedPacketError:
+            return None
+        if reception:
+            self._attempt = slot, reception
+            self._find_symbols(block, reception)
+        return reception
 
     def receive_slot(self, slot: Slot, payloads: Sequence[bytes]) -> Iterator[ReceiverEvent]:
         """Process the distinct `payloads` that arrived in `slot`."""
@@ -278,22 +300,33 @@ class Receiver:
         self._statistics.record_packet(_STANDING_PURPOSES[rate.coding.mode], payload)
         if block is None:
             return
-        previous = self._get_previous(block) if rate.coding.mode == Mode.SELF_CONTAINED else MISSING
-        if previous is None:
+        attempted = self._attempt[1] if self._attempt and self._attempt[0] is slot else None
+        if not (reception := attempted or self._create_standing_reception(block, rate, payload)):
             yield from self._report_progress(block)
             return
-        reception = Reception(block, self.get_identity(slot.address), rate, payload, previous)
-        reception.sensor_rate = rate
         self._start_reception(block, reception, rate, len(payload))
-        yield from self._decode_block(block, slot)
+        yield from (self._report_attempt if attempted else self._decode_block)(block, slot)
         if block in self._transfers:
             yield events.PacketRefused(slot.address, Refusal.UNVERIFIED_RATE)
+
+    def _create_standing_reception(
+        self, block: BlockId, rate: Rate, payload: bytes
+    ) -> Reception | None:
+        """Return None for a message whose previous symbol is unknown."""
+        if rate.coding is None:
+            return None
+        previous = self._get_previous(block) if rate.coding.mode == Mode.SELF_CONTAINED else MISSING
+        if previous is None:
+            return None
+        reception = Reception(block, self.get_identity(block.address), rate, payload, previous)
+        reception.sensor_rate = rate
+        return reception
 
     def _get_previous(self, block: BlockId) -> int | None:
         """Return the symbol from which a message continues, if it is known. A list needs none."""
         if self._intervals[block.address] > 1:
             return MISSING
-        return self._side_information.anchors.get_previous(block.address, block.start)
+        return self._side_information.get_previous(block)
 
     def _check_command(self, address: int, rate: Rate) -> Iterator[ReceiverEvent]:
         if (pending := self._rates[address].pending) and rate is not pending:
@@ -336,11 +369,8 @@ class Receiver:
             self._transfers[block].abandoned_bits = previous.lanes.layout.bit_count
             self._statistics.counters["fallbacks"] += not reception.lanes
         elif block not in self._transfers:
-            is_truncated = bool(reception.missing) or (
-                reception.coding.activity_weight > 0 and size == reception.max_size
-            )
             self._transfers[block] = events.Transfer(
-                rate, size, bool(reception.lanes), is_truncated
+                rate, size, bool(reception.lanes), reception.is_truncated
             )
 
     def _record_granted_packet(self, block: BlockId, grant: Grant, payload: bytes) -> None:
@@ -352,62 +382,74 @@ class Receiver:
         self._statistics.record_packet(purpose, payload)
 
     def _decode_block(self, block: BlockId, slot: Slot) -> Iterator[ReceiverEvent]:
+        self._find_symbols(block, self._receptions[block])
+        return self._report_attempt(block, slot)
+
+    def _report_attempt(self, block: BlockId, slot: Slot) -> Iterator[ReceiverEvent]:
         reception = self._receptions[block]
-        if reception.lanes:
-            if event := self._search_block(block, is_thorough=False):
-                yield event
-            else:
-                self._waiting[block] = slot
-            return
-        if not reception.missing and self._can_verify(block, reception):
-            symbols = self._decoder.decode_message(block, reception, self._intervals[block.address])
-            if symbols is not None:
-                yield self._finish_block(block, symbols, *self._side_information.find_group(block))
-                return
-            yield events.PacketRefused(block.address, Refusal.WRONG_TAG, block)
-        yield from self._report_progress(block)
+        if reception.symbols is not None:
+            yield self._finish_block(block, reception.symbols)
+        elif reception.lanes:
+            self._waiting[block] = slot
+        else:
+            if reception.rejected:
+                yield events.PacketRefused(block.address, Refusal.WRONG_TAG, block)
+            yield from self._report_progress(block)
 
     def _can_verify(self, block: BlockId, reception: Reception) -> bool:
         """Return whether the risk budget allows a test, and the sender is the sensor's device."""
         is_bound = self._rates[block.address].stream_id in (0, reception.identity.stream_id)
         return is_bound and self._decoder.can_test(reception.coding.tag_bits)
 
+    def _find_symbols(
+        self, block: BlockId, reception: Reception, *, is_thorough: bool = False
+    ) -> None:
+        """Set the `symbols` of `reception` if they verify, and its model."""
+        if not reception.lanes:
+            if not reception.missing and self._can_verify(block, reception):
+                self._decode_message(block, reception)
+            return
+        group, index = reception.group, reception.index = self._side_information.find_group(block)
+        if not (group and self._can_verify(block, reception)):
+            return
+        prediction = reception.prediction = group.predict_block(index, block.start, block.end)
+        if prediction:
+            is_delayed = reception.is_searched
+            reception.symbols = self._decoder.search_block(
+                block, reception, reception.lanes, group, prediction, is_thorough=is_thorough
+            )
+            if is_delayed and reception.symbols is not None:
+                self._updated_groups.add(group)
+
+    def _decode_message(self, block: BlockId, reception: Reception) -> None:
+        interval = self._intervals[block.address]
+        reception.symbols = self._decoder.decode_message(block, reception, interval)
+        if reception.symbols is not None:
+            reception.group, reception.index = self._side_information.find_group(block)
+            has_literal = reception.previous == MISSING and interval == 1
+            reception.body_size = max(len(reception.body) - has_literal * LITERAL_BITS // 8, 0)
+
     def _search_block(self, block: BlockId, *, is_thorough: bool) -> events.BlockDecoded | None:
         reception = self._receptions[block]
-        group, index = self._side_information.find_group(block)
-        if not (group and reception.lanes and self._can_verify(block, reception)):
-            return None
-        if (prediction := group.predict_block(index, block.start, block.end)) is None:
-            return None
-        is_delayed = reception.is_searched
-        symbols = self._decoder.search_block(
-            block, reception, reception.lanes, group, prediction, is_thorough=is_thorough
-        )
-        if symbols is None:
-            return None
-        if is_delayed:
-            self._updated_groups.add(group)
-        return self._finish_block(block, symbols, group, index, prediction)
+        self._find_symbols(block, reception, is_thorough=is_thorough)
+        return None if reception.symbols is None else self._finish_block(block, reception.symbols)
 
-    def _finish_block(
-        self, block: BlockId, symbols: IntArray, group: Group | None, index: int,
-        prediction: Prediction | None = None,
-    ) -> events.BlockDecoded:  # fmt: skip
+    def _finish_block(self, block: BlockId, symbols: IntArray) -> events.BlockDecoded:
         """Let the model learn verified `symbols`, and return their event."""
         reception, transfer, fit = self._receptions[block], self._transfers[block], None
+        group, index = reception.group, reception.index
         self._discard_block(block)
         self._side_information.anchors.record_symbols(block.address, block.start, symbols)
-        if (
-            group
-            and (cost := group.observe_block(index, block.start, symbols, prediction)) is not None
-        ):
+        cost = (
+            group.observe_block(index, block.start, symbols, reception.prediction)
+            if group
+            else None
+        )
+        if group and cost is not None:
             fit = events.ModelFit(cost, *group.describe_fit(index))
             if not reception.rate.grant:
                 self._updated_groups.add(group)
-        body_size = None
-        if not reception.lanes:
-            has_literal = reception.previous == MISSING and self._intervals[block.address] == 1
-            body_size = max(len(reception.body) - has_literal * LITERAL_BITS // 8, 0)
+        body_size = None if reception.lanes else reception.body_size
         newest, trailer = None, reception.trailer
         if trailer and (symbol := trailer.decode_symbol(symbols.item(-1))) is not None:
             newest = reports.Reading(trailer.second, symbol)

@@ -2,9 +2,12 @@
 
 import math
 
+from rokstad.arrays import IntArray
 from rokstad.codec.lanes import Lanes
+from rokstad.codec.path_model import Prediction
 from rokstad.codec.quantizer import MISSING
 from rokstad.collector.events import BlockId
+from rokstad.prediction.group import Group
 from rokstad.protocol import uplink
 from rokstad.protocol.bits import MalformedPacketError
 from rokstad.protocol.bodies import get_max_body_size
@@ -21,6 +24,19 @@ class Reception:
     MalformedPacketError. A message continues from the `previous` symbol, if that is an index.
     """
 
+    # The rate in the table that has the packet's version bit.
+    sensor_rate: Rate | None = None
+    stream: StreamReport | None = None
+    lanes: Lanes | None = None
+    is_searched, searched_entropy = False, math.inf
+    # Once it is decoded: the verified symbols, and the size of a continuation, or -1 for none.
+    symbols: IntArray | None = None
+    body_size = -1
+    # The model of the last attempt to decode it, its sensor's index there, and the prediction.
+    group: Group | None = None
+    index = 0
+    prediction: Prediction | None = None
+
     def __init__(
         self, block: BlockId, identity: uplink.Identity, rate: Rate, payload: bytes,
         previous: int = MISSING, trailer: uplink.Trailer | None = None,
@@ -28,28 +44,23 @@ class Reception:
         coding = rate.coding
         assert coding is not None
         self.identity, self.rate, self.coding, self.previous = identity, rate, coding, previous
-        self.trailer = trailer
-        self.max_size = max_size = rate.grant.size if rate.grant else coding.size
-        # The rate in the table that has the packet's version bit.
-        self.sensor_rate: Rate | None = None
-        self.stream: StreamReport | None = None
-        self.lanes: Lanes | None = None
+        self.trailer, max_size = trailer, rate.grant.size if rate.grant else coding.size
+        self.is_truncated = coding.activity_weight > 0 and len(payload) == max_size
         self.missing: list[Range] = []
+        # The candidates that did not match the tag.
+        self.rejected: list[bytes] = []
         length = block.end - block.start
         if coding.mode == Mode.SYNDROME:
             self.tag, lane, layout = uplink.decode_syndrome(payload, coding)
             self.lanes = Lanes(lane, layout, length)
             self.seed = uplink.derive_seed(identity.key, block.start)
-            # The candidates that did not match the tag.
-            self.rejected: list[bytes] = []
-            self.is_searched, self.searched_entropy = False, math.inf
             return
         self.tag, body, body_size = uplink.decode_message(payload, coding, max_size)
         if body_size > get_max_body_size(length):
             raise MalformedPacketError(f"body_size is {body_size} for {length} symbols")
         self.body = bytearray(body.ljust(body_size, b"\0"))
         if len(body) < body_size:
-            self.missing.append((len(body), body_size))
+            self.missing, self.is_truncated = [(len(body), body_size)], True
 
     def add_packet(self, payload: bytes, grant: Grant) -> None:
         """Take an increment or a fragment. Raises MalformedPacketError."""

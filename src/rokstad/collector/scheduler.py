@@ -18,6 +18,7 @@ from rokstad.collector.frames import FrameBuilder, PlannedFrame, get_max_beacon_
 from rokstad.collector.grants import FrameContext
 from rokstad.collector.load import HEADER_BYTES, LoadEstimator
 from rokstad.collector.pacing import Pacer
+from rokstad.collector.rate_table import RateState
 from rokstad.collector.requests import Need, Request, RequestFinder
 from rokstad.collector.sensor_table import OpenBlock, Presence, SensorRow, SensorTable
 from rokstad.collector.service import FrameService, GrantSizer
@@ -119,7 +120,7 @@ class Scheduler:
         self.frame_seconds = frame_seconds
         self._frame_end += second % BEACON_PERIOD_SECONDS + frame_seconds
         self._sync_count, self._was_sync_full = _INITIAL_SYNC_BEACONS, False
-        self._frontier, self._frontier_second = second, -UNBOUNDED
+        self.frontier, self._frontier_second = second, -UNBOUNDED
         self._kinds = [sensor.kind for sensor in config.sensors]
         self._sweep = Sweep(self._grid, self._airtime, 2 * config.max_age)
         self._overflow_second = -UNBOUNDED
@@ -192,27 +193,44 @@ class Scheduler:
     def list_slots(self, second: int) -> list[Slot]:
         """Return the slots of the finished `second`."""
         self._second, slots = second + 1, self._granted.pop(second, [])
-        addresses, start = (
-            self._grid.get_addresses(second + 1),
-            second + 1 - self._grid.block_length,
-        )
-        self.table.changed.update(addresses)
         self._layout.expire_lease(second)
-        for address in addresses if self._is_leased(second) else ():
-            row = self.table.rows[address]
-            if not (
-                grants := [rate.grant for rate in row.rate.list_accepted_rates() if rate.grant]
-            ):
-                continue
-            is_open = any(each.start <= second < each.end for each in row.blocks)
-            is_needed = not is_open and row.series.find_unknown(start, second + 1)
-            block = BlockId(second + 1, address, start) if is_needed else None
-            starts = [self._airtime.get_standing_start(second, grant) for grant in grants]
-            search_second = second + 1 + self._pacer.wait_seconds // 3
-            slots.append(
-                Slot(address, starts, max(each.size for each in grants), block, search_second)
-            )
+        addresses = self._grid.get_addresses(second + 1)
+        if not self._is_leased(second):
+            self.table.changed.update(addresses)
+            return slots
+        search_second = second + 1 + self._pacer.wait_seconds // 3
+        for address in addresses:
+            if slot := self._create_standing_slot(self.table.rows[address], second, search_second):
+                slots.append(slot)
+            else:
+                self.table.changed.add(address)
         return slots
+
+    def _create_standing_slot(self, row: SensorRow, second: int, search_second: int) -> Slot | None:
+        starts, size, start = [], 0, second + 1 - self._grid.block_length
+        for rate in row.rate.list_accepted_rates():
+            if rate.grant:
+                starts.append(self._airtime.get_standing_start(second, rate.grant))
+                size = max(size, rate.grant.size)
+        is_open = row.blocks and any(each.start <= second < each.end for each in row.blocks)
+        is_needed = not is_open and row.series.find_unknown(start, second + 1)
+        block = BlockId(second + 1, row.address, start) if is_needed else None
+        return Slot(row.address, starts, size, block, search_second) if starts else None
+
+    def is_routine(self, slot: Slot) -> bool:
+        """Return whether the sensor will have no new request, if the block of `slot` decodes."""
+        row, block = self.table.rows[slot.address], slot.block
+        rate = row.rate
+        return (
+            not (slot.grant or row.blocks or row.is_behind or rate.pending or rate.is_doubted)
+            and rate.state is RateState.STABLE
+            and rate.stream_id != 0
+            and self.is_leasing
+            and row.is_present
+            and row.sampled_until is None
+            and block is not None
+            and row.series.can_append(block.start, 2 * block.end - block.start)
+        )
 
     def skip_to(self, second: int) -> None:
         """Pass over the seconds before `second`, in which nothing was received."""
@@ -230,8 +248,8 @@ class Scheduler:
         is_answered, get_duration = size > 0, self._airtime.get_duration
         if grant and grant.terms.kind == GrantKind.CLAIM:
             return is_answered
+        self.table.changed.add(row.address)
         if grant and grant.terms.kind in STREAM_KINDS:
-            self.table.changed.add(row.address)
             row.awaits_stream = False
             # Any device may have asked for it, so it says nothing about the sensor.
             if row.rate.stream_id:
@@ -243,7 +261,6 @@ class Scheduler:
             frame_second = self._second if slot.beacon_second is None else slot.beacon_second
             self.table.record_slot(row, frame_second, slot.copy_count, self._second, is_answered)
         if grant:
-            self.table.changed.add(row.address)
             # The whole grant was charged with its beacon, so a shorter answer gets a refund.
             unused_us = get_duration(slot.size) - get_duration(size or slot.size)
             row.duty.spend_credit(self._second, -unused_us)
@@ -334,7 +351,7 @@ class Scheduler:
         if get_max_beacon_size(self._airtime, free_us, 1) < SYNC_BEACON_BYTES:
             return None
         self._update_frontier()
-        self._envelopes.order_envelopes(self._second, self._frontier, pacer.lag_seconds)
+        self._envelopes.order_envelopes(self._second, self.frontier, pacer.lag_seconds)
         self.is_leasing = self._should_lease()
         second_count = pacer.choose_frame_seconds(is_leased=self.is_leasing)
         if not self.table.reachable_count:
@@ -402,7 +419,7 @@ class Scheduler:
             size = transfer.first_size + transfer.retry_bits // 8 - HEADER_BYTES
         self.accounts.record_block(
             row, block.start, block.end, size, state.packet_count - 1 if state else 0,
-            transfer.retry_count, self._frontier, self._second,
+            transfer.retry_count, self.frontier, self._second,
         )  # fmt: skip
         if event.newest and not row.is_weak:
             self._sweep.record_trailer(self._second - row.newest_second)
@@ -452,7 +469,7 @@ class Scheduler:
         if (
             not table.reachable_count
             or self.estimate_load() * (1 + 2 * behind_share) > tuning.MAX_LEASED_LOAD
-            or self._frontier < second - length - self._max_age
+            or self.frontier < second - length - self._max_age
             or any(row.rate.has_unknown_grant for row in changed)
             or self._sweep.is_active
             or second < self._sweep.grid_second + length
@@ -501,8 +518,8 @@ class Scheduler:
     def _update_frontier(self) -> None:
         if self._second - self._frontier_second >= self._grid.block_length / 8:
             prefix_ends = [row.series.prefix_end for row in self.table.rows if row.is_reachable]
-            ends = sorted([end for end in prefix_ends if end is not None]) or [self._frontier]
-            self._frontier, self._frontier_second = ends[len(ends) * 3 // 4], self._second
+            ends = sorted([end for end in prefix_ends if end is not None]) or [self.frontier]
+            self.frontier, self._frontier_second = ends[len(ends) * 3 // 4], self._second
 
     def _get_max_length(self, row: SensorRow) -> int:
         """Return the seconds that suit one packet of the sensor, and at least a block length."""
@@ -547,7 +564,7 @@ class Scheduler:
 
     def _create_finder(self, horizon: int) -> RequestFinder:
         return RequestFinder(
-            self.table, self._grid, self._airtime, self._second, horizon, self._frontier,
+            self.table, self._grid, self._airtime, self._second, horizon, self.frontier,
             self._origin, self._sweep, self._pacer.wait_seconds,
             self._get_newest_interval(), self.urgent_starts, self._get_max_length,
             self._sizer.allows_trailer, self._has_standing_grant, self._envelopes,
@@ -659,7 +676,7 @@ class Scheduler:
                 state.slot_count, state.packet_count = state.slot_count + 1, state.packet_count + 1
                 table.charge_airtime(row, self._airtime.get_cell(grant.size), self._second)
                 is_backlog = second - grant.end > self._grid.block_length // 2
-                if is_backlog and (pacer.lag_seconds or grant.end < self._frontier - self._max_age):
+                if is_backlog and (pacer.lag_seconds or grant.end < self.frontier - self._max_age):
                     predecessor_seconds = round(tuning.PREDECESSOR_WAIT_SECONDS * attempt_count**2)
                 else:
                     search_second = max(search_second, grant.end + pacer.wait_seconds // 3)

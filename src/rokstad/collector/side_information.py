@@ -1,7 +1,6 @@
 """One link's view of its neighbourhood's models, which may be absent."""
 
 from rokstad.collector.events import BlockId
-from rokstad.prediction.anchors import Anchors
 from rokstad.prediction.group import Group
 from rokstad.prediction.neighbourhood import Neighbourhood, create_anchors
 from rokstad.protocol.link import LinkConfig
@@ -14,16 +13,18 @@ class SideInformation:
     def __init__(self, config: LinkConfig, neighbourhood: Neighbourhood | None) -> None:
         self._link, self._neighbourhood = config.link, neighbourhood
         self._is_slow = [sensor.interval_seconds > 1 for sensor in config.sensors]
-        self._anchors = None if neighbourhood else create_anchors(BlockGrid.from_config(config))
-
-    @property
-    def anchors(self) -> Anchors:
-        """The symbols from which messages continue. A neighbourhood also has the stored ones."""
-        anchors = (
-            self._neighbourhood.get_anchors(self._link) if self._neighbourhood else self._anchors
+        # The symbols from which messages continue. A neighbourhood also has the stored ones.
+        self.anchors = (
+            neighbourhood.get_anchors(config.link)
+            if neighbourhood
+            else create_anchors(BlockGrid.from_config(config))
         )
-        assert anchors is not None
-        return anchors
+
+    def get_previous(self, block: BlockId) -> int | None:
+        """Return the symbol before `block`, if it is known."""
+        if self._neighbourhood:
+            self._neighbourhood.fit_history()
+        return self.anchors.get_previous(block.address, block.start)
 
     def has_model(self, address: int) -> bool:
         """Return whether the sensor's blocks can ever be predicted."""

@@ -178,9 +178,7 @@ class Neighbourhood:
         return track.groups[number] if track else None, index
 
     def get_anchors(self, link: str) -> Anchors:
-        """Return the anchors of `link`, which include those of its stored blocks."""
-        if self._unprocessed:
-            self._process_history()
+        """Return the anchors of `link`. They include its stored blocks once those are processed."""
         return self._anchors[link]
 
     def load_history(self, link: str, blocks: Sequence[Block]) -> None:
