@@ -77,7 +77,7 @@ def compiled_struct(cls: _Class) -> _Class:
         "__reduce__": _reduce_struct,
         "__setstate__": _restore_struct,
     }
-    namespace |= {"__hash__": object.__hash__, "_fields_": [("python object", ctypes.c_void_p)]}
+    c_fields: list[tuple[str, Any]] = [("python object", ctypes.c_void_p)]
     fields = {}
     for name, annotation in inspect.get_annotations(cls).items():
         if name in namespace:
@@ -87,10 +87,14 @@ def compiled_struct(cls: _Class) -> _Class:
             word_count = _ARRAY_WORDS + 2 * field_type.ndim if hasattr(field_type, "ndim") else 1
             c_name, c_type = f"{name} words", ctypes.c_int64 * word_count
             namespace[name] = _Reference(name, field_type)
-        namespace["_fields_"].append((c_name, c_type))
+        c_fields.append((c_name, c_type))
         fields[name] = c_name, field_type
+    # At each call, Numba hashes the buffer format of an argument. That of a union is one letter.
+    body = type("Body", (ctypes.Structure,), {"_fields_": c_fields})
+    namespace |= {"_anonymous_": ["c body"], "_fields_": [("c body", body)]}
+    namespace |= {"__hash__": object.__hash__}
     bases = [each for each in cls.__bases__ if each is not object]
-    struct: Any = type(cls.__name__, (*bases, ctypes.Structure), namespace)
+    struct: Any = type(cls.__name__, (*bases, ctypes.Union), namespace)
     # The kernel cache pickles this class by its qualified name.
     struct.NumbaType = type("NumbaType", (StructType,), {"__module__": cls.__module__})
     struct.NumbaType.__qualname__ = f"{cls.__qualname__}.NumbaType"
@@ -159,14 +163,16 @@ def _register_member(type_class: type[StructType], name: str, member: Any) -> No
 
 
 def _create_struct(cls: Any, *_arguments: object, **_keywords: object) -> object:
-    instance = ctypes.Structure.__new__(cls)
+    instance = ctypes.Union.__new__(cls)
     setattr(instance, "python object", id(instance))
     return instance
 
 
 def _reduce_struct(instance: Any) -> tuple[object, ...]:
     """Return what `copy` and `pickle` need. Its addresses are not part of a struct's state."""
-    names = (*(name for name, _ in instance._fields_), *vars(instance))
+    layout = instance.NumbaType.layout
+    scalars = (name for name, (_, each) in layout.items() if each in _SCALAR_TYPES.values())
+    names = *scalars, *vars(instance)
     state = {name: getattr(instance, name) for name in names if name.isidentifier()}
     return _create_struct, (type(instance),), state
 
