@@ -144,8 +144,8 @@ class Series:
                 for low, high in self._claim_unknown(start, start + len(symbols))
             ]
         records: list[Record] = []
-        high = start
-        for marker, run in groupby(symbols * np.isin(symbols, (ABSENT, OVERWRITTEN))):
+        high, is_marker = start, (symbols == ABSENT) | (symbols == OVERWRITTEN)
+        for marker, run in groupby((symbols * is_marker).tolist()):
             low, high = high, high + len(list(run))
             if not marker:
                 records += self.record_symbols(address, low, symbols[low - start : high - start])

@@ -160,13 +160,17 @@ class LinkCollector:
                 self._others.record_branch(branch, second, is_heard=True)
         self._sensors = SensorTable(self._series, table.entries, config.budget, length, second)
         self._layout = StandingLayout(
-            BlockGrid.from_config(config), self._airtime, table.entries, self._is_gone
+            BlockGrid.from_config(config),
+            self._airtime,
+            table,
+            [each.valid_until < UNBOUNDED for each in self._series],
+            self._is_gone,
         )
         self.rate_controller = RateController(
             config, table, self._layout, self._series, side_information, self._risk, second
         )
         # A beacon precedes its record, so only the gateway can rule out a lease.
-        has_cells = any(entry.has_unknown_cell or entry.list_grants() for entry in table.entries)
+        has_cells = bool(table.has_unknown_cells.any() or table.cells.any())
         self._follows_other_gateway = open_grants is not None and open_grants.is_outdated
         known_grants = None if self._follows_other_gateway else open_grants
         has_lease = second < known_grants.lease_end if known_grants else has_cells

@@ -4,7 +4,6 @@ import math
 from collections.abc import Sequence
 from statistics import median_high
 
-import numpy as np
 from msgspec.structs import astuple
 
 from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
@@ -224,9 +223,9 @@ class RateController:
         if not entry.can_change:
             return
         if grant and self._layout.is_obstructing(grant):
-            cell = self._layout.find_cell(address, grant.size, grant.size)
-            grant = StandingGrant(*cell, grant.bias_group) if cell else None
-        is_outdated = (grant, self.get_limits(address)) != (active.grant, active.limits)
+            start_ms, size = self._layout.find_cell(address, grant.size, grant.size)
+            grant = StandingGrant(start_ms, size, grant.bias_group) if size else None
+        is_outdated = grant is not active.grant or self.get_limits(address) != active.limits
         if is_outdated or entry.has_unknown_grant:
             self._propose_rate(address, (active.coding if grant else None, grant))
 
@@ -249,7 +248,7 @@ class RateController:
         address, planner = block.address, self._planner
         forecast = planner.take_forecast(block)
         if has_markers(samples):
-            samples = samples[~np.isin(samples, (ABSENT, OVERWRITTEN))]
+            samples = samples[(samples != ABSENT) & (samples != OVERWRITTEN)]
         if not len(samples):
             return
         is_standing, is_whole = transfer.rate is not None, len(samples) == len(event.symbols)

@@ -22,7 +22,7 @@ from rokstad.collector.sizing import (
 from rokstad.collector.standing_grants import StandingLayout
 from rokstad.protocol.rates import Coding, Mode, Rate, StandingGrant
 from rokstad.protocol.uplink import count_syndrome_bits
-from rokstad.structs import compiled_struct, interpreted_method
+from rokstad.structs import compiled_struct
 
 # A rate is next reviewed when its loss, plus this many bits per block, has paid for a command.
 _LOSS_MARGIN_BITS = 0.5
@@ -110,9 +110,8 @@ class RateReviewer:
     # Both are by address.
     _costs: list[SensorCosts]
     _reviews: list[_Review]
+    _layout: StandingLayout
     _length: int
-    _max_size: int
-    _bytes_per_second: int
     # The arguments of `fill_penalties`, for the sensor under review.
     _profile_shares: FloatMatrix
     _penalties: FloatMatrix
@@ -126,8 +125,7 @@ class RateReviewer:
         is_inherited: list[bool],
     ) -> None:
         self._risk, self._costs, self._prices, self._layout = risk, costs, prices, layout
-        self._length, self._max_size = costs[0].kind.block_length, layout.airtime.max_size
-        self._bytes_per_second = layout.airtime.budget.bytes_per_second
+        self._length = costs[0].kind.block_length
         self._reviews = [_Review(_TRUSTED_BLOCKS * each) for each in is_inherited]
         self._profile_shares = get_profile_shares(self._length)
         self._penalties = np.zeros((2, SCALED_PROFILE_COUNT))
@@ -219,7 +217,7 @@ class RateReviewer:
         if coding.mode == _SELF_CONTAINED:
             use = self._prices.get_message_use(costs, self._length)
             # A message that no packet holds needs fragments with any grant.
-            max_bits = count_syndrome_bits(self._max_size, coding.tag_bits)
+            max_bits = count_syndrome_bits(self._layout.airtime.max_size, coding.tag_bits)
             return use if use.median_bits < max_bits else Demand(max_bits - 8.0, 1.0)
         slope, kind = coding.activity_weight / WEIGHT_UNIT, costs.kind
         variance = slope**2 * costs.get_activity_variance() + kind.bias_variance
@@ -249,29 +247,20 @@ class RateReviewer:
         if is_kept and cost < best_cost:
             best, best_cost = current, cost
         size = self._prices.choose_max_size(use, tag_bits, airtime_price, retry_bits)
-        start_ms, cell_size, shift_ms = self._find_cell(
-            address, min(size, self._prices.max_standing_size),
-            get_packet_size(use.median_bits, tag_bits), current.start_ms, current.size,
-        )  # fmt: skip
+        layout, min_size = self._layout, get_packet_size(use.median_bits, tag_bits)
+        max_size = min(size, self._prices.max_standing_size)
+        start_ms, cell_size = layout.find_cell(address, max_size, min_size)
         grant = _Grant(start_ms, cell_size, self._costs[address].kind.bias_group)
         if not cell_size or (is_kept and grant == current):
             return best, best_cost
         cost = self._estimate_grant_cost(use, tag_bits, grant, airtime_price)
         if current.size:
             # Moving towards the end of the second closes a gap that nothing else could use.
-            shift_size = shift_ms * self._bytes_per_second / 1000
+            shift_ms = layout.get_end_ms(start_ms, cell_size)
+            shift_ms -= layout.get_end_ms(current.start_ms, current.size)
+            shift_size = shift_ms * layout.airtime.bytes_per_second / 1000
             cost += _MOVE_BITS - 8 * airtime_price * min(max(shift_size, -size / 4), size)
         return (grant, cost) if cost < best_cost else (best, best_cost)
-
-    @interpreted_method
-    def _find_cell(
-        self, address: int, size: int, min_size: int, current_start_ms: int, current_size: int
-    ) -> tuple[int, int, int]:
-        """Return a free cell's start and size, or zeros, and how much later than now it ends."""
-        layout = self._layout
-        start_ms, size = layout.find_cell(address, size, min_size) or (0, 0)
-        shift_ms = layout.get_width_ms(size) - layout.get_width_ms(current_size)
-        return start_ms, size, start_ms - current_start_ms + shift_ms
 
     def _create_cost_model(self, costs: SensorCosts, entropies: FloatArray) -> _CostModel:
         """Return the sensor's cost model, and set `_penalties` for it."""

@@ -19,6 +19,7 @@ import enum
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec.structs import replace
 
 from rokstad.protocol import reports
@@ -91,12 +92,8 @@ class RateEntry:
 
     @property
     def has_unknown_cell(self) -> bool:
-        """Whether the sensor may have a standing grant that `list_grants` lacks."""
+        """Whether the sensor may have a standing grant that its rates lack."""
         return self.state is RateState.UNKNOWN or self.has_unknown_grant
-
-    def list_grants(self) -> list[StandingGrant]:
-        """Return the standing grants of the active and the pending rate."""
-        return [rate.grant for rate in (self.active, self.pending) if rate and rate.grant]
 
     def list_accepted_rates(self) -> list[Rate]:
         """Return the rates that the sensor may be using."""
@@ -105,7 +102,11 @@ class RateEntry:
 
 
 class RateTable:
-    """The rates of one link, as its owner knows them."""
+    """The rates of one link, as its owner knows them.
+
+    For kernels, `cells` [address, rate, (start_ms, size)] repeats the standing grants of the active
+    and the pending rate, with zeros for none, and `has_unknown_cells` that property of each entry.
+    """
 
     def __init__(
         self,
@@ -120,6 +121,8 @@ class RateTable:
         self._epoch, self._get_revision = epoch, get_revision
         state = RateState.STABLE if is_complete else RateState.UNKNOWN
         self.entries = [RateEntry(state) for _ in range(sensor_count)]
+        self.cells = np.zeros((sensor_count, 2, 2), np.int64)
+        self.has_unknown_cells = np.zeros(sensor_count, np.bool_)
         for address, entry in enumerate(self.entries):
             record = summary.rates.get(address)
             if unverified_revision and (record is None or record.revision <= unverified_revision):
@@ -142,6 +145,7 @@ class RateTable:
                 entry.stream_second = record.stream_second
             if is_known:
                 entry.durable_version = entry.highest_version
+            self._update_cells(address)
 
     def bind_stream(self, address: int, stream_id: int, second: int) -> RateRecord | None:
         """Change the stream from the beacon of `second`. An unknown rate delays the record."""
@@ -205,4 +209,11 @@ class RateTable:
             entry.stream_id, entry.stream_second,
         )  # fmt: skip
         entry.highest_version = record.highest_version
+        self._update_cells(address)
         return record
+
+    def _update_cells(self, address: int) -> None:
+        entry = self.entries[address]
+        self.has_unknown_cells[address] = entry.has_unknown_cell
+        grants = (rate and rate.grant for rate in (entry.active, entry.pending))
+        self.cells[address] = [(each.start_ms, each.size) if each else (0, 0) for each in grants]

@@ -1,5 +1,6 @@
 """The scheduler: it decides who transmits when. `docs/scheduler.md` says why it is stable."""
 
+import heapq
 import itertools
 import math
 from collections import defaultdict
@@ -115,6 +116,8 @@ class Scheduler:
         # The end of the last lease that this scheduler has renewed.
         self._own_lease_end = second
         self._granted: dict[int, list[Slot]] = defaultdict(list)
+        # A heap of (second, address), for the sensors none of whose requests is ready before that.
+        self._wake_ups: list[tuple[int, int]] = []
         self._frame_end = self._beacon_second = self._session_second = self._sync_second = second
         # The previous owner may have just begun another frame as long as its last one.
         self.frame_seconds = frame_seconds
@@ -574,10 +577,13 @@ class Scheduler:
         """Return the requests that the next frame can serve."""
         table, second, requests = self.table, self._second, list[Request]()
         addresses, table.changed = table.changed | self.urgent_starts.keys(), set()
+        while self._wake_ups and self._wake_ups[0][0] <= second + 1:
+            addresses.add(heapq.heappop(self._wake_ups)[1])
         for end in range(second + 1, finder.horizon + 1):
             is_leased = self._is_leased(end - 1)
             for address in self._grid.get_addresses(end):
-                if not (is_leased and table.rows[address].rate.active.grant):
+                rate = table.rows[address].rate
+                if rate.pending or not (is_leased and rate.active.grant):
                     addresses.add(address)
         for address in addresses:
             row, count = table.rows[address], len(requests)
@@ -589,9 +595,21 @@ class Scheduler:
             elif row.presence is not Presence.RETIRED:
                 table.set_presence(row, Presence.RETIRED, second)
             # The blocks of a sweep do not become due at the sensor's boundaries.
-            if len(requests) > count or row.alert_second is not None or self._sweep.is_active:
+            if row.alert_second is not None or self._sweep.is_active:
                 table.changed.add(address)
+            elif len(requests) > count:
+                self._schedule_scan(row, requests[count:])
         return [each for each in requests if each.block or each.ready_second <= second + 1]
+
+    def _schedule_scan(self, row: SensorRow, requests: Sequence[Request]) -> None:
+        """Derive the sensor's requests again with the next frame, or once one of them is ready."""
+        ready_second = min(0 if each.block else each.ready_second for each in requests)
+        # An absent sensor's call depends on the other sensors, and an unknown grant stops a lease.
+        if ready_second <= self._second + 1 or not row.is_present or row.rate.has_unknown_grant:
+            self.table.changed.add(row.address)
+        elif row.wake_second != ready_second:
+            row.wake_second = ready_second
+            heapq.heappush(self._wake_ups, (ready_second, row.address))
 
     def _accrue_credits(self, requests: Sequence[Request], second_count: int) -> None:
         """Calls and blocks behind the frontier get one equal share for each of their sensors."""

@@ -120,6 +120,8 @@ class SensorRow:
     has_second_device: bool = False
     sent_command: RateCommand | None = None
     command_second: int = 0
+    # When the first of its requests becomes ready, if none was at its last scan.
+    wake_second: int = 0
     # The reading of an alert that is to be acknowledged.
     alert_second: int | None = None
     has_long_readings: bool = False
@@ -173,7 +175,7 @@ class SensorRow:
 
 @compiled_struct
 class SensorTable:
-    """`changed` is a superset of the addresses that have a request.
+    """`changed` is a superset of the addresses that have a request that is ready.
 
     `loss` is the probability that a packet is lost independently of the one before it. Copies
     of a beacon help against that, but not against bursts.

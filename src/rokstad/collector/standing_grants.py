@@ -1,39 +1,58 @@
 """Where the standing grants lie. They are stacked backwards from the end of their second."""
 
 from collections.abc import Callable, Sequence
-from functools import cache
+from typing import Annotated
 
-from rokstad.collector.rate_table import RateEntry
+import numpy as np
+
+from rokstad.arrays import BoolArray, IntArray, allocation_free_kernel
+from rokstad.collector.rate_table import RateTable
 from rokstad.protocol.beacon import SYNC_BEACON_BYTES
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.rates import StandingGrant
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, AlertCells, BlockGrid
+from rokstad.structs import compiled_struct, interpreted_method
 
 
+@compiled_struct
 class StandingLayout:
     """A view of `rates`. A cell stays reserved until its sensor has confirmed another one.
 
-    Only a sensor that `is_gone` loses it without that. An unknown cell reserves its whole second
-    until `inherited_lease_end`. Later leases exclude its sensor, since no renewal admits it.
+    Only a sensor that `is_gone` loses it without that, which needs an entry in `has_ends`. An
+    unknown cell reserves its whole second until `inherited_lease_end`. Later leases exclude its
+    sensor, since no renewal admits it.
     """
 
+    airtime: Airtime
+    has_alerts: bool
+    # The addresses of an earlier collector's lease, or else those of `rates`.
+    address_count: int
+    _alert_us: int
+    _block_length: int
+    # By address: the phase of its boundaries, and the arrays of `RateTable`.
+    _phases: IntArray
+    _has_ends: BoolArray
+    _cells: Annotated[IntArray, 3]
+    _has_unknown_cells: BoolArray
+
     def __init__(
-        self, grid: BlockGrid, airtime: Airtime, rates: Sequence[RateEntry],
+        self, grid: BlockGrid, airtime: Airtime, rates: RateTable, has_ends: Sequence[bool],
         is_gone: Callable[[int], bool],
     ) -> None:  # fmt: skip
-        self.has_alerts, self.airtime = False, airtime
-        # The end of an earlier collector's lease, or None after it, and that lease's addresses.
+        self.airtime, self.address_count = airtime, len(rates.entries)
+        # The end of an earlier collector's lease, or None after it.
         self.inherited_lease_end: int | None = None
-        self.address_count = len(rates)
-        self._grid, self._rates, self._is_gone = grid, rates, is_gone
-        self.get_width_ms = cache(lambda size: -(-airtime.get_cell(size) // 1000))
-        self._alert_cells = AlertCells(airtime, len(rates), grid.block_length)
+        self._rotation, self._block_length = grid.rotation, grid.block_length
+        self._phases = np.array([each.phase for each in grid.positions], np.int64)
+        self._cells, self._has_unknown_cells = rates.cells, rates.has_unknown_cells
+        self._has_ends, self._is_gone_callback = np.array(has_ends, np.bool_), is_gone
+        self._alert_cells = AlertCells(airtime, self.address_count, grid.block_length)
+        self._alert_us = self._alert_cells.duration_us
 
     @property
     def alert_share(self) -> float:
         """The share of the airtime that is reserved for alerts."""
-        cells = self._alert_cells
-        return self.has_alerts * cells.duration_us / cells.period / MICROSECONDS
+        return self.has_alerts * self._alert_us / self._alert_cells.period / MICROSECONDS
 
     def list_alert_starts(self, second: int) -> Sequence[int]:
         """Return the link times at which an alert can start in `second`."""
@@ -41,67 +60,92 @@ class StandingLayout:
 
     def get_free_airtime(self, second: int, *, is_leased: bool) -> int:
         """Return the microseconds at the start of `second` that a beacon can use or grant."""
-        limit_us, lease_end = MICROSECONDS, self.inherited_lease_end
-        if lease_end is not None and second < lease_end and self._has_unknown_cell(second + 1):
+        first, lease_end = self._rotation.get_address(second + 1, 0), self.inherited_lease_end
+        if lease_end is not None and second < lease_end and self._has_unknown_cell(first, -1):
             return 0
-        if self.list_alert_starts(second):
-            limit_us -= self._alert_cells.duration_us
-        for grant in self._list_grants(second + 1) if is_leased else ():
-            limit_us = min(limit_us, 1000 * grant.start_ms)
-        return limit_us
+        limit_us = MICROSECONDS - (self._alert_us if self.list_alert_starts(second) else 0)
+        return min(limit_us, 1000 * self._find_next_cell(first, -1, 0)) if is_leased else limit_us
 
     def inherit_lease(self, lease_end: int, sensor_count: int) -> None:
         """Note that `sensor_count` addresses have an earlier collector's lease."""
         self.inherited_lease_end = lease_end
-        self.address_count = max(sensor_count, len(self._rates))
+        self.address_count = max(sensor_count, len(self._cells))
 
     def expire_lease(self, second: int) -> None:
         """Forget the inherited lease if it has ended by `second`."""
         if self.inherited_lease_end is not None and self.inherited_lease_end <= second:
-            self.inherited_lease_end, self.address_count = None, len(self._rates)
+            self.inherited_lease_end, self.address_count = None, len(self._cells)
 
-    def get_end_ms(self, grant: StandingGrant) -> int:
-        """Return the millisecond after the cell of `grant`."""
-        return grant.start_ms + self.get_width_ms(grant.size)
+    def get_end_ms(self, start_ms: int, size: int) -> int:
+        """Return the millisecond after the cell for `size` bytes at `start_ms`."""
+        return start_ms - (-self.airtime.get_cell(size) // 1000)
 
-    def is_obstructing(self, grant: StandingGrant | None) -> bool:
+    def is_obstructing(self, grant: StandingGrant) -> bool:
         """Return whether `grant` overlaps the alert cells."""
-        return grant is not None and self.get_end_ms(grant) > self._get_limit_ms()
+        return self.has_alerts and self.get_end_ms(grant.start_ms, grant.size) > self._limit_ms
 
-    def find_cell(self, address: int, size: int, min_size: int) -> tuple[int, int] | None:
-        """Return the start and size of the latest free cell of `size`, or else of the largest."""
-        phase, limit_ms = self._grid.positions[address].phase, self._get_limit_ms()
-        if self._has_unknown_cell(phase, address):
-            return None
-        cells = [(each.start_ms, each.size) for each in self._list_grants(phase, address)]
-        has_beacons = (phase | self._grid.block_length) % BEACON_PERIOD_SECONDS
-        first_us = self.airtime.delay_us + has_beacons * self.airtime.get_cell(SYNC_BEACON_BYTES)
+    @allocation_free_kernel
+    def find_cell(self, address: int, size: int, min_size: int) -> tuple[int, int]:
+        """Return the start and size of the latest free cell of `size`, or else of the largest.
+
+        Both are 0 if that would be less than `min_size`.
+        """
+        airtime, first = self.airtime, address % self._block_length
+        if self._has_unknown_cell(first, address):
+            return 0, 0
+        has_beacons = (self._phases[address] | self._block_length) % BEACON_PERIOD_SECONDS
+        first_us = airtime.delay_us + has_beacons * airtime.get_cell(SYNC_BEACON_BYTES)
         best, gap_start = (0, 0), -(-first_us // 1000)
-        for start_ms, cell_size in [*sorted(cells), (limit_ms, 0)]:
-            if (gap_end := min(start_ms, limit_ms)) > gap_start:
-                capacity = self.airtime.get_capacity(1000 * (gap_end - gap_start))
-                best = max(best, (min(size, capacity), gap_end))
-            gap_start = max(gap_start, start_ms + self.get_width_ms(cell_size))
+        while gap_start < self._limit_ms:
+            gap_end = min(self._find_next_cell(first, address, gap_start), self._limit_ms)
+            if gap_end <= gap_start:
+                gap_start = self._skip_cells(first, address, gap_start)
+                continue
+            option = min(size, airtime.get_capacity(1000 * (gap_end - gap_start))), gap_end
+            best, gap_start = option if option > best else best, gap_end
         size, end_ms = best
-        return (end_ms - self.get_width_ms(size), size) if size >= min_size else None
+        return (end_ms - self.get_end_ms(0, size), size) if size >= min_size else (0, 0)
 
-    def _has_unknown_cell(self, end: int, excluded_address: int | None = None) -> bool:
-        """Return whether a block that ends at `end` may have a cell that the rates lack."""
-        first, rates = self._grid.rotation.get_address(end, 0), self._rates
-        return any(
-            address >= len(rates)
-            or (rates[address].has_unknown_cell and not self._is_gone(address))
-            for address in range(first, self.address_count, self._grid.block_length)
-            if address != excluded_address
-        )
+    # The following take the `first` address of a second's blocks, and one that is `excluded`.
 
-    def _get_limit_ms(self) -> int:
-        return (MICROSECONDS - self.has_alerts * self._alert_cells.duration_us) // 1000
+    @allocation_free_kernel
+    def _has_unknown_cell(self, first: int, excluded: int) -> bool:
+        """Return whether one of those blocks may have a cell that the rates lack."""
+        is_found = False
+        for address in range(first, self.address_count, self._block_length):
+            is_found |= address >= len(self._cells) or (
+                self._has_unknown_cells[address] and self._is_reserved(address, excluded)
+            )
+        return is_found
 
-    def _list_grants(self, end: int, excluded_address: int | None = None) -> list[StandingGrant]:
-        """Return the active and pending grants of the blocks that end at `end`."""
-        grants = []
-        for address in self._grid.get_addresses(end):
-            if address != excluded_address and not self._is_gone(address):
-                grants += self._rates[address].list_grants()
-        return grants
+    @allocation_free_kernel
+    def _find_next_cell(self, first: int, excluded: int, after_ms: int) -> int:
+        """Return the start of the first cell that ends after `after_ms`, or the second's end."""
+        next_ms = MICROSECONDS // 1000
+        for address in range(first, len(self._cells), self._block_length):
+            for rate in range(2 * self._is_reserved(address, excluded)):
+                start_ms, size = self._cells[address, rate]
+                if size and self.get_end_ms(start_ms, size) > after_ms:
+                    next_ms = min(next_ms, start_ms)
+        return next_ms
+
+    def _skip_cells(self, first: int, excluded: int, time_ms: int) -> int:
+        """Return the latest end of the cells that start by `time_ms`."""
+        end_ms = time_ms
+        for address in range(first, len(self._cells), self._block_length):
+            for rate in range(2 * self._is_reserved(address, excluded)):
+                start_ms, size = self._cells[address, rate]
+                if size and start_ms <= time_ms:
+                    end_ms = max(end_ms, self.get_end_ms(start_ms, size))
+        return end_ms
+
+    def _is_reserved(self, address: int, excluded: int) -> bool:
+        return address != excluded and not (self._has_ends[address] and self._is_gone(address))
+
+    @interpreted_method
+    def _is_gone(self, address: int) -> bool:
+        return self._is_gone_callback(address)
+
+    @property
+    def _limit_ms(self) -> int:
+        return (MICROSECONDS - self.has_alerts * self._alert_us) // 1000

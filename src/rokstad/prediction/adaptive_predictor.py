@@ -13,7 +13,7 @@ import numpy as np
 from rokstad.arrays import Float32Array, FloatArray, IntArray, inline_kernel, kernel
 from rokstad.codec import path_model as path
 from rokstad.codec import regression_path
-from rokstad.codec.distribution import get_tables
+from rokstad.codec.distribution import get_table, get_tables
 from rokstad.codec.quantizer import INDEX_LIMIT
 from rokstad.codec.regression_path import ENERGY, RELEVANT_ENERGY, SIDE_COLUMNS, USUAL_VARIANCE
 from rokstad.prediction import gaps, sensor_model
@@ -121,6 +121,7 @@ def _regress_recursively(
     expected_counts: IntArray,
     workspace: FloatArray,
     side: FloatArray,
+    needs_means: bool,
 ) -> None:
     pivots, errors, gains = workspace[0], workspace[1], workspace[2]
     error_sums, error_counts, root = workspace[3], workspace[4], workspace[5:]
@@ -149,6 +150,13 @@ def _regress_recursively(
                 error_counts[index] = _ERROR_DECAY * error_counts[index] + count - 1 - index
         if time < 0:
             continue
+        if 2 * count >= expected_counts[time]:
+            inflation = 1 / share
+        fields = side[time]
+        fields[USUAL_VARIANCE] = deviation**2 * inflation
+        fields[ENERGY] = fields[RELEVANT_ENERGY] = 1.0
+        if not needs_means:
+            continue
 
         # `share` is 1 / (1 + leverage). `errors` is zero, and becomes inverse(previous Gram) @
         # design[row].
@@ -159,7 +167,7 @@ def _regress_recursively(
             value = gains[index] / share - sum_lanes(products)
             solution = replace_lane(load_vector(errors, start), index - start, value)
             store_vector(errors, start, solution)
-        fields, mean = side[time], center
+        mean = center
         for earlier in range(row):
             weight = compute_dot(errors[:count], design[earlier])
             mean -= weight * center
@@ -167,16 +175,14 @@ def _regress_recursively(
                 mean += weight * context[earlier]
             else:
                 fields[SIDE_COLUMNS + earlier - context.size] = weight
-        if 2 * count >= expected_counts[time]:
-            inflation = 1 / share
-        fields[path.MEAN], fields[USUAL_VARIANCE] = mean, deviation**2 * inflation
-        fields[ENERGY] = fields[RELEVANT_ENERGY] = 1.0
+        fields[path.MEAN] = mean
 
 
 @kernel
 def _build_side(
-    design: FloatArray, context: FloatArray, known_counts: IntArray, expected_counts: IntArray
-) -> FloatArray:
+    design: FloatArray, context: FloatArray, known_counts: IntArray, expected_counts: IntArray,
+    needs_means: bool,
+) -> FloatArray:  # fmt: skip
     """Return the regression's columns of `Prediction.side`, by recursive least squares.
 
     The first `known_counts[t]` features are known at symbol t, and those counts must not increase.
@@ -186,8 +192,10 @@ def _build_side(
     size, length = design.shape[1], known_counts.size
     buffer = np.zeros((5 + size) * pad_size(size) + LANE_COUNT)
     workspace = buffer[find_aligned_slice(buffer)].reshape(5 + size, -1)
-    side = np.zeros((length, SIDE_COLUMNS + length))
-    _regress_recursively(design, context, known_counts, expected_counts, workspace, side)
+    side = np.zeros((length, SIDE_COLUMNS + length * needs_means))
+    _regress_recursively(
+        design, context, known_counts, expected_counts, workspace, side, needs_means
+    )
     return side
 
 
@@ -209,12 +217,21 @@ class AdaptivePredictor:
         self.is_preferred = self._saved_bits > 0
 
     @interpreted_method
-    def predict_block(
-        self, index: int, start: int, end: int, expected_ends: IntArray | None = None
-    ) -> path.Prediction | None:
-        """Return the prediction, or None without an earlier reading or without neighbours.
+    def predict_block(self, index: int, start: int, end: int) -> path.Prediction | None:
+        """Return the prediction, or None without an earlier reading or without neighbours."""
+        if (result := self._regress_block(index, start, end, None)) is None:
+            return None
+        side, state = result
+        return path.Prediction(
+            side, _PARAMETERS, state, self.shape.index, is_regression=True, is_adaptive=True
+        )
 
-        With `expected_ends`, its variances assume that each sensor is known up to its entry.
+    def _regress_block(
+        self, index: int, start: int, end: int, expected_ends: IntArray | None
+    ) -> tuple[FloatArray, FloatArray] | None:
+        """Return the side information and the initial state.
+
+        With `expected_ends`, it has only the scales for when each sensor is known up to its entry.
         """
         history, window, length = self._history, self._readings.window, end - start
         if length > _MAX_LENGTH:
@@ -231,14 +248,12 @@ class AdaptivePredictor:
         if expected_ends is not None:
             negated = np.sort(-np.maximum(lengths, expected_ends - start))[:neighbour_count]
             expected_counts = 1 + negated.searchsorted(np.arange(0, -length, -1))
-        side, center = _build_side(design, context, known_counts, expected_counts), context[-1]
+        side = _build_side(design, context, known_counts, expected_counts, expected_ends is None)
         state, activity = np.ones(path.STATE_SIZE), history.activity
-        state[path.PREVIOUS], state[regression_path.LAGS :] = path.AFTER_INLIER, center
+        state[path.PREVIOUS], state[regression_path.LAGS :] = path.AFTER_INLIER, context[-1]
         offset = start - activity.origin
         kernels.complete_side(side, _PARAMETERS, state, 0.0, activity.values, offset)
-        return path.Prediction(
-            side, _PARAMETERS, state, self.shape.index, is_regression=True, is_adaptive=True
-        )
+        return side, state
 
     def forecast_entropies(
         self, index: int, start: int, end: int, _is_typical: bool
@@ -277,6 +292,6 @@ class AdaptivePredictor:
     def _estimate_entropies(
         self, index: int, start: int, end: int, expected_ends: IntArray
     ) -> FloatArray | None:
-        if prediction := self.predict_block(index, start, end, expected_ends):
-            return sensor_model.compute_entropies(prediction.side, prediction.table, math.nan)
+        if result := self._regress_block(index, start, end, expected_ends):
+            return sensor_model.compute_entropies(result[0], get_table(self.shape.index), math.nan)
         return None

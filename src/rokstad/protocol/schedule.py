@@ -12,6 +12,7 @@ from typing import NamedTuple, Self
 
 from rokstad.protocol.link import MICROSECONDS, LinkConfig, RadioBudget
 from rokstad.protocol.rates import StandingGrant
+from rokstad.structs import compiled_struct
 
 # Beacons start only in the seconds that are a multiple of this, so sensors sleep in between.
 BEACON_PERIOD_SECONDS = 2
@@ -105,12 +106,23 @@ class BlockGrid:
         return second - (second - self.positions[address].phase) % self.block_length
 
 
+@compiled_struct
 class Airtime:
     """The durations on one radio, in microseconds. A cell is a packet with a margin each side."""
 
+    bytes_per_second: int
+    delay_us: int
+    margin_us: int
+    max_size: int
+    _overhead: int
+    _max_packet_bytes: int
+
     def __init__(self, budget: RadioBudget) -> None:
-        self.budget = budget
-        self._rate, self._overhead = budget.bytes_per_second, budget.packet_overhead_bytes
+        self.budget, self._max_packet_bytes = budget, budget.max_packet_bytes
+        self.bytes_per_second, self._overhead = (
+            budget.bytes_per_second,
+            budget.packet_overhead_bytes,
+        )
         self.jitter_us = round(1000 * budget.timestamp_jitter_ms)
         self.delay_us = round(1000 * budget.sensor_delay_ms)
         self.margin_us = (round(1000 * budget.guard_ms) + 1) // 2 + self.jitter_us + CLOCK_ERROR_US
@@ -118,16 +130,20 @@ class Airtime:
 
     def get_duration(self, size: int) -> int:
         """Return how long a packet of `size` bytes occupies the link."""
-        return -(-(size + self._overhead) * MICROSECONDS // self._rate)
+        return -(-(size + self._overhead) * MICROSECONDS // self.bytes_per_second)
 
     def get_cell(self, size: int) -> int:
         """Return the airtime to reserve for a packet of `size` bytes."""
-        return 2 * self.margin_us - (-(size + self._overhead) * MICROSECONDS // self._rate)
+        return 2 * self.margin_us - (
+            -(size + self._overhead) * MICROSECONDS // self.bytes_per_second
+        )
 
     def get_capacity(self, cell_us: int) -> int:
         """Return the size in bytes of the largest packet that fits a cell of `cell_us`."""
-        size = (cell_us - 2 * self.margin_us) * self._rate // MICROSECONDS - self._overhead
-        return min(size, self.budget.max_packet_bytes)
+        size = (
+            cell_us - 2 * self.margin_us
+        ) * self.bytes_per_second // MICROSECONDS - self._overhead
+        return min(size, self._max_packet_bytes)
 
     def get_beacon_start(self, second: int, size: int, copy_index: int) -> int:
         """Return the link time at which a copy of the beacon of `second` starts."""
