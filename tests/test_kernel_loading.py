@@ -1,9 +1,12 @@
+import ctypes
 import importlib
+import json
 import os
 import subprocess
 import sys
 
 import pytest
+from numba.extending import is_jitted
 
 from rokstad.kernel_loading import RECORDING_COMMAND, SIGNATURE_PATH, call_with_cached_kernels
 
@@ -42,6 +45,20 @@ print(loaded, end="")
 """
     result = subprocess.run([sys.executable, "-c", program], stdout=subprocess.PIPE, text=True)
     assert result.stdout == SIGNATURE_PATH.read_text(), f"run `{RECORDING_COMMAND}`"
+
+
+def test_each_compiled_method_is_recorded():
+    """The recording's link must reach each, or a worker would compile it between two ticks."""
+    importlib.import_module("rokstad.collector.link")
+    expected = {
+        f"{cls.__module__}:{cls.__name__}.{name}"
+        for cls in ctypes.Structure.__subclasses__()
+        if cls.__module__.startswith("rokstad.")
+        for name in vars(cls)
+        if is_jitted(getattr(cls, name))
+    }
+    actual = {json.loads(line)[0] for line in SIGNATURE_PATH.read_text().splitlines()}
+    assert expected and expected <= actual
 
 
 @pytest.mark.parametrize(

@@ -91,10 +91,11 @@ def compiled_struct(cls: _Class) -> _Class:
         fields[name] = c_name, field_type
     # At each call, Numba hashes the buffer format of an argument. That of a union is one letter.
     body = type("Body", (ctypes.Structure,), {"_fields_": c_fields})
-    namespace |= {"_anonymous_": ["c body"], "_fields_": [("c body", body)]}
+    union = type("Union", (ctypes.Union,), {"_anonymous_": ["c b"], "_fields_": [("c b", body)]})
+    namespace |= {"_anonymous_": ["c u"], "_fields_": [("c u", union)]}
     namespace |= {"__hash__": object.__hash__}
     bases = [each for each in cls.__bases__ if each is not object]
-    struct: Any = type(cls.__name__, (*bases, ctypes.Union), namespace)
+    struct: Any = type(cls.__name__, (*bases, ctypes.Structure), namespace)
     # The kernel cache pickles this class by its qualified name.
     struct.NumbaType = type("NumbaType", (StructType,), {"__module__": cls.__module__})
     struct.NumbaType.__qualname__ = f"{cls.__qualname__}.NumbaType"
@@ -163,7 +164,7 @@ def _register_member(type_class: type[StructType], name: str, member: Any) -> No
 
 
 def _create_struct(cls: Any, *_arguments: object, **_keywords: object) -> object:
-    instance = ctypes.Union.__new__(cls)
+    instance = ctypes.Structure.__new__(cls)
     setattr(instance, "python object", id(instance))
     return instance
 

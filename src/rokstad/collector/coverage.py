@@ -76,6 +76,7 @@ class Series:
         for repairing_range in repairing:
             add_range(self.known, *repairing_range)
         self._known_count = _count_seconds(self.known)
+        self.prefix_end: int | None
         self._update_prefix_end()
 
     @property
@@ -219,7 +220,7 @@ class Series:
         return gaps
 
     def _update_prefix_end(self) -> None:
-        self.prefix_end: int | None = None
+        self.prefix_end = None
         if self.start is not None and self.known:
             self.prefix_end = min(self.find_next_unknown(self.installed_start), self.known_end)
 

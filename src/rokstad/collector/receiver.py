@@ -92,7 +92,7 @@ class Receiver:
             return None
         try:
             rate = self._match_rate(address, payload)
-            reception = rate and self._create_standing_reception(block, rate, payload)
+            reception = self._create_standing_reception(block, rate, payload) if rate else None
         except MalformedPacketError:
             return None
         if reception:

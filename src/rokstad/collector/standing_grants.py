@@ -84,7 +84,6 @@ class StandingLayout:
         """Return whether `grant` overlaps the alert cells."""
         return self.has_alerts and self.get_end_ms(grant.start_ms, grant.size) > self._limit_ms
 
-    @allocation_free_kernel
     def find_cell(self, address: int, size: int, min_size: int) -> tuple[int, int]:
         """Return the start and size of the latest free cell of `size`, or else of the largest.
 
@@ -104,11 +103,12 @@ class StandingLayout:
             option = min(size, airtime.get_capacity(1000 * (gap_end - gap_start))), gap_end
             best, gap_start = option if option > best else best, gap_end
         size, end_ms = best
-        return (end_ms - self.get_end_ms(0, size), size) if size >= min_size else (0, 0)
+        return (
+            (int(end_ms) - self.get_end_ms(0, int(size)), int(size)) if size >= min_size else (0, 0)
+        )
 
     # The following take the `first` address of a second's blocks, and one that is `excluded`.
 
-    @allocation_free_kernel
     def _has_unknown_cell(self, first: int, excluded: int) -> bool:
         """Return whether one of those blocks may have a cell that the rates lack."""
         is_found = False

@@ -14,7 +14,10 @@ from rokstad.drift.warm_up import call_drift_kernels
 from rokstad.formats.scenario import RadioSettings
 from rokstad.kernel_loading import SIGNATURE_PATH, call_with_cached_kernels, encode_type
 from rokstad.prediction.evidence import CONTEXT_SECONDS
+from rokstad.prediction.factor_filter import filter_factors
 from rokstad.prediction.factor_smoother import smooth_factors
+from rokstad.prediction.group import Group
+from rokstad.prediction.readings import Readings
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MASTER_KEY_BYTES, LinkConfig
 from rokstad.simulation.field import LinkField
@@ -31,6 +34,7 @@ _START = 1_000_000_000
 def call_kernels() -> None:
     """Simulate a small link until its model has settled, which calls every kernel of a link."""
     _simulate_link()
+    _call_factor_kernels()
     call_drift_kernels()
     find_symbol_range(b"")
     call_reduction_kernels()
@@ -76,9 +80,21 @@ def _simulate_link() -> None:
             field.transmit_beacon(beacon)
     list(link.poll_readings())
     Lanes(0, Layout(8, 0), 1).add_increment(0, 8, 0)
+
+
+def _call_factor_kernels() -> None:
+    """Call those that depend on which predictors a link's sensors choose, and on its losses."""
+    readings, rng = Readings(np.zeros(_SENSOR_COUNT, np.int64), 56, 0), np.random.default_rng(0)
+    group = Group(readings, slice(0, _SENSOR_COUNT))
+    for index in range(_SENSOR_COUNT):
+        group.store_symbols(index, 0, rng.integers(0, 9, 200))
+    group.review_models()
+    group.forecast_entropies(0, 200, 256)
+    group.compute_entropies(0, 200, 256, [(1, 200, 256)])
     # Only fields with delays or resonances reach the smoother.
     evidence = np.zeros((2, CONTEXT_SECONDS + 1))
-    smooth_factors(evidence, CONTEXT_SECONDS, np.eye(1), 1.0, np.ones(1), np.empty((2, 1)))
+    for infer in (filter_factors, smooth_factors):
+        infer(evidence, CONTEXT_SECONDS, np.eye(1), 1.0, np.ones(1), np.empty((2, 1)))
 
 
 if __name__ == "__main__":

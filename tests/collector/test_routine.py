@@ -1,0 +1,43 @@
+"""The short path of routine blocks has the same effects as the general one."""
+
+import numpy as np
+import pytest
+
+from rokstad.collector.routine import RoutinePath
+from rokstad.collector.scheduler import Scheduler
+from rokstad.formats.scenario import RadioSettings, SensorReboot
+from tests.support.link import LINK, LinkRun, create_values
+
+CASES = {
+    "default": {},
+    "corruption": {"radio": RadioSettings(loss=0.1, corrupt=0.05, duplicate=0.05)},
+    "reboots": {"events": [SensorReboot(LINK, 500, duration=20, fraction=0.3)]},
+    "short blocks": {"max_age": 20},
+}
+
+
+def collect_link(options):
+    values = create_values(40, 800)
+    values[400:430, 3] = np.nan
+    values[600:, 5] += 3.0
+    values[:, 7] = np.random.default_rng(2).normal(0, 1, 800)
+    return LinkRun(values, **options).run_to_completion()
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_both_paths_send_the_same_beacons_and_store_the_same_blocks(case, monkeypatch):
+    receive_block, records = RoutinePath.receive_block, []
+
+    def receive_and_record(*arguments):
+        records.append(receive_block(*arguments))
+        return records[-1]
+
+    monkeypatch.setattr(RoutinePath, "receive_block", receive_and_record)
+    actual = collect_link(CASES[case])
+    assert sum(map(bool, records)) > len(actual.blocks) / 4
+    assert None in records
+    monkeypatch.setattr(Scheduler, "is_routine", lambda *_: False)
+    expected = collect_link(CASES[case])
+    assert (actual.beacons, actual.blocks) == (expected.beacons, expected.blocks)
+    assert actual.collector.get_status() == expected.collector.get_status()
+    assert actual.collector.get_sensor_statuses() == expected.collector.get_sensor_statuses()
