@@ -121,6 +121,18 @@ def test_clone_of_a_running_sensor_is_stored_apart():
     assert run.run_until(500).collector.list_duplicate_addresses() == [0]
 
 
+def test_new_flash_at_an_address_of_an_earlier_release_is_asked_for_few_reports():
+    run = LinkRun(create_values(3, 700), max_age=20).run_until(100)
+    run.field.devices[0].reboot(START + 9999)
+    del run.summary.branches[0]
+    run.summary.rates[0] = replace(run.summary.rates[0], series_id=7, stream_id=0)
+    run.start_collector(Epoch(2, 1))
+    rival = Rival(run)
+    assert run.run_until(600).collector.list_duplicate_addresses() == [0]
+    rival.assert_acknowledged_samples_are_stored(540)
+    assert sum(g.terms.kind in STREAM_KINDS for each in run.beacons for g in each.grants) < 50
+
+
 def test_moved_flash_continues_the_series_with_its_backlog():
     run = LinkRun(create_values(3, 600), max_age=20).run_until(100)
     run.field.devices[0].reboot(START + 9999)

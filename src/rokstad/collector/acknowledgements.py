@@ -72,7 +72,8 @@ class Acknowledger:
     def record_admission(self, item: Admission, second: int) -> None:
         """Note that the beacon of `second` has `item`."""
         row = self._rows[item.address]
-        row.needs_admission, row.is_restarting, row.reported_second = False, False, None
+        row.needs_admission, row.reported_second = not row.rate.durable_stream_id, None
+        row.is_restarting = row.needs_provisional_admission = False
         self._settled.discard(item.address)
         self._unsettled.pop(item.address, None)
         if item.is_provisional:

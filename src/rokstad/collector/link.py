@@ -498,6 +498,7 @@ class LinkCollector:
         if not depth and (branch := directory.find_branch(address, report.header.stream_id)):
             # The ancestry of another device may be incomplete.
             row.stream_attempts *= row.stream_depth > 0
+            row.needs_provisional_admission = not row.is_restarting
             self._record_device(branch)
         elif inquiry := directory.add_report(address, report, depth):
             streams, inquiry.is_proposed = directory.list_streams(address, row.rate.series_id)

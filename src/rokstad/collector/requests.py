@@ -117,7 +117,7 @@ class RequestFinder:
         if row.alert_second is not None and row.series.is_durable(row.alert_second):
             item = AlertAcknowledgement(row.address, row.alert_second)
             yield self._create_request(Need.ALERT_ACKNOWLEDGEMENT, row)._replace(announcement=item)
-        if row.needs_admission and row.rate.durable_stream_id and not row.is_identifying:
+        if row.needs_admission and self._may_admit(row):
             yield self._create_admission(row)
         if kind := self._choose_report(row):
             yield self._create_request(Need.REPORT, row, kind)
@@ -133,8 +133,7 @@ class RequestFinder:
         if row.resume_second > self.second:
             yield self._create_request(Need.CALL, row, GrantKind.CALL, row.resume_second + 1)
             return
-        requests = list(self._iterate_block_requests(row))
-        yield from requests
+        yield from (requests := list(self._iterate_block_requests(row)))
         series = row.series
         needs_newest = (
             self.second - max(series.known_end, row.newest_second) >= self.newest_interval
@@ -304,6 +303,11 @@ class RequestFinder:
         # Without further blocks, nothing else shows whether it took an earlier owner's command.
         has_ended = self._has_ended(row)
         needs_rate = row.rate.is_doubted or (has_ended and row.rate.state is RateState.INHERITED)
+        if not row.rate.stream_id and row.has_second_device:
+            # No admission can displace that device, so it would answer every stream report.
+            last_second = row.answer_seconds.get(GrantKind.IDENTITY_REPORT, -UNBOUNDED)
+            is_due = self.second - last_second >= self.grid.block_length
+            return GrantKind.IDENTITY_REPORT if is_due else None
         if not row.rate.stream_id:
             # It is not asked for a block that could introduce it.
             is_needed = lacks_start or needs_rate or series.start is not None
@@ -315,15 +319,23 @@ class RequestFinder:
     def _has_ended(self, row: SensorRow) -> bool:
         return row.sampled_until is not None or row.series.valid_until <= self.second
 
+    def _may_admit(self, row: SensorRow) -> bool:
+        """A stream's record waits for an unknown rate, and a lasting admission for that record."""
+        rate = row.rate
+        is_provisional = row.needs_provisional_admission and rate.state is RateState.UNKNOWN
+        is_allowed = rate.durable_stream_id or (is_provisional and rate.stream_id)
+        return bool(is_allowed) and not row.is_identifying
+
     def _create_admission(self, row: SensorRow) -> Request:
         """A new device needs it only for acknowledgements, so its blocks go first."""
         rate, need, ready_second = row.rate, Need.REPORT, 0
         is_awaited = self._has_ended(row) or row.is_restarting or row.has_second_device
-        is_awaited |= rate.active.grant is not None
+        is_provisional = rate.is_frozen or not rate.durable_stream_id
+        is_awaited |= rate.active.grant is not None or not rate.durable_stream_id
         if row.reported_second is not None and not is_awaited:
             need, ready_second = Need.ADMISSION, row.reported_second + self.grid.block_length
         request = self._create_request(need, row, None, ready_second)
-        item = Admission(row.address, rate.stream_id % (1 << ADMISSION_BITS), rate.is_frozen)
+        item = Admission(row.address, rate.stream_id % (1 << ADMISSION_BITS), is_provisional)
         deadline = ready_second + self.grid.block_length * (need is Need.ADMISSION)
         return request._replace(deadline=deadline, announcement=item)
 

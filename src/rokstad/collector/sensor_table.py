@@ -117,6 +117,8 @@ class SensorRow:
     needs_admission: bool = False
     reported_second: int | None = None
     is_restarting: bool = False
+    # Whether a device may be wrongly displaced or not, so that none can report the unknown rate.
+    needs_provisional_admission: bool = False
     has_second_device: bool = False
     sent_command: RateCommand | None = None
     command_second: int = 0
