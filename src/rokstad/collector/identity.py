@@ -49,8 +49,8 @@ class StreamDirectory:
         return True
 
     def find_branch(self, address: int, stream_id: int) -> Branch | None:
-        """Return the branch whose newest stream is `stream_id`."""
-        branches = self._branches.get(address, {}).values()
+        """Return the branch whose newest stream is `stream_id`, preferably that of the series."""
+        branches = (each for _, each in sorted(self._branches.get(address, {}).items()))
         return next((each for each in branches if each.streams[-1].stream_id == stream_id), None)
 
     def add_report(self, address: int, report: StreamReport, depth: int) -> Inquiry | None:

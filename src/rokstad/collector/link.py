@@ -507,7 +507,7 @@ class LinkCollector:
                 self._records += streams
             else:
                 # Another answer comes from a second device, or from one that has restarted again.
-                is_expected = streams[0].stream_id == report.header.stream_id or not depth
+                is_expected = not depth or len(streams) == depth + 1
                 self.scheduler.request_stream(address, len(streams) * is_expected)
 
     def _confirm_branch(self, branch: Branch) -> None:
