@@ -4,10 +4,16 @@ import pytest
 from msgspec.structs import replace
 
 from rokstad.alarms.chunks import CHUNK_ENTRY_COUNT, decode_entries
-from rokstad.alarms.event_log import MAX_PAGE_COUNT, PAGE_EVENT_COUNT, RETAINED_PAGE_COUNT
+from rokstad.alarms.event_log import (
+    END_SEQUENCE,
+    MAX_PAGE_COUNT,
+    PAGE_EVENT_COUNT,
+    RETAINED_PAGE_COUNT,
+)
 from rokstad.alarms.log_query import LogQuery, LogScan, merge_log_parts, parse_log_cursor
 from rokstad.alarms.model import Trigger
 from rokstad.alarms.rules import DEFAULT_RULES, LimitRule
+from rokstad.alarms.state import CHECKPOINT_KEY, UNSENT_KEY, LinkAlarmState
 from rokstad.alarms.views import create_event_view
 from rokstad.configuration.actions import OperatorAction
 from rokstad.delivery.selection import Selection
@@ -159,3 +165,14 @@ def test_corrected_start_and_end_are_events_of_the_same_alarm():
     assert (start.sample.second, end.alarm.started_at, end.alarm.cleared_at) == (3, 3, 17)
     assert len({each.alarm.id for each in events}) == 1 and end.alarm.acknowledgement
     assert not any(each.is_silent for each in events)
+
+
+def test_confirmed_notifications_amend_only_their_own_checkpoint():
+    harness = create_harness(3, ["hook"])
+    checkpoint = harness.records[CHECKPOINT_KEY]
+    saved = {"hook": list(harness.state.log.unsent_ranges["hook"])}
+    confirmed = harness.state.log.unsent_ranges = {"hook": [(3, END_SEQUENCE)]}
+    harness.records[UNSENT_KEY] = harness.state.encode_unsent_ranges(checkpoint)
+    assert LinkAlarmState("link", harness.records).log.unsent_ranges == confirmed != saved
+    harness.records[UNSENT_KEY] = harness.state.encode_unsent_ranges(b"of another owner")
+    assert LinkAlarmState("link", harness.records).log.unsent_ranges == saved

@@ -17,6 +17,8 @@ from rokstad.series.register import find_installation, get_installed_range, has_
 # Takes the role of the dead-link rule on a link that still delivers older readings.
 _LATE_LINK_TRIGGER = Trigger("late_link", "warning", BUILT_IN_RULE)
 
+# The caller checks the timeouts this often, and at `get_timeout_second`.
+MAX_CHECK_INTERVAL_SECONDS = 30
 # The silence that a new owner assumes at most. It spans a commit period and a change of ownership.
 _MAX_UNCOMMITTED_SECONDS = 20
 
@@ -51,7 +53,7 @@ class HealthEvaluator:
         # The seconds of the last check for which that was true, and of the first after an outage.
         self._delivery_second = self._resumption_second = -math.inf
         self._next_silence_check: int | None = None
-        # That second, if a sensor is then overdue unless it has reported meanwhile.
+        # The second at which a sensor is overdue unless it has reported, if that is soon.
         self._silence_deadline = math.inf
 
     def apply_update(self, update: RuleUpdate, *, second: int, now: float) -> None:
@@ -284,12 +286,13 @@ class HealthEvaluator:
         if self._next_silence_check is not None and newest_end <= self._next_silence_check:
             return
         next_check, self._silence_deadline = newest_end + self._max_age, math.inf
+        horizon = next_check + MAX_CHECK_INTERVAL_SECONDS
         progress, oldest_silence = self._progress, newest_end
         evaluated, silent_since = progress.evaluated, progress.silent_since
         for address, trigger in self._no_data_triggers.items():
             ranges = None if address in silent_since else evaluated.get(address)
-            if ranges and (end := ranges[-1][1]) + _get_timeout(trigger) >= next_check:
-                oldest_silence = min(oldest_silence, end)
+            if ranges and (end := ranges[-1][1]) + (trigger.limit or 0) >= horizon:
+                oldest_silence = end if end < oldest_silence else oldest_silence
                 continue
             reporting_address = self._update.find_reporting_address(address)
             if (since := progress.get_value_end(reporting_address)) is None:
@@ -298,7 +301,7 @@ class HealthEvaluator:
             if newest_end > deadline:
                 self._table.raise_alarm(address, trigger, since, now=now)
             elif not self._table.is_active(address, "no_data"):
-                if deadline < next_check:
+                if deadline < horizon:
                     self._silence_deadline = min(self._silence_deadline, deadline)
                 oldest_silence = min(oldest_silence, since)
         self._next_silence_check = int(min(next_check, self._silence_deadline))

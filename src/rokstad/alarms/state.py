@@ -4,6 +4,7 @@ The alarms, the evaluated ranges and the unsent notifications are in one record,
 always loads a consistent checkpoint: it evaluates exactly the readings that the alarms lack.
 """
 
+import hashlib
 from bisect import bisect_left
 from collections.abc import Mapping
 from typing import Literal, TypeVar
@@ -26,6 +27,7 @@ from rokstad.protocol.records import NewestReading, Revision
 from rokstad.storage.coverage import MIN_SECOND
 
 CHECKPOINT_KEY = "alarms/checkpoint"
+UNSENT_KEY = "alarms/unsent"
 _PAGE_KEY_PREFIX = "alarms/log/"
 
 _codec = pa.Codec("zstd", compression_level=1)
@@ -167,6 +169,14 @@ class _Checkpoint(msgspec.Struct, array_like=True):
     unsent_ranges: dict[str, list[Range]] = {}
 
 
+class _UnsentRanges(msgspec.Struct, array_like=True):
+    """Replaces the `unsent_ranges` of the checkpoint whose value has `checkpoint_digest`."""
+
+    version: Literal[1]
+    checkpoint_digest: bytes
+    ranges: dict[str, list[Range]]
+
+
 class _Page(msgspec.Struct, array_like=True):
     version: Literal[1, 2, 3, 4]
     events: list[LogEntry]
@@ -189,6 +199,10 @@ class LinkAlarmState:
         checkpoint = _Checkpoint()
         if CHECKPOINT_KEY in values:
             checkpoint = _decode_value(values[CHECKPOINT_KEY], _Checkpoint)
+            if UNSENT_KEY in values:
+                unsent = msgspec.msgpack.decode(values[UNSENT_KEY], type=_UnsentRanges)
+                if unsent.checkpoint_digest == _compute_digest(values[CHECKPOINT_KEY]):
+                    checkpoint.unsent_ranges = unsent.ranges
         pages = {
             int(key.removeprefix(_PAGE_KEY_PREFIX)): _decode_value(data, _Page).events
             for key, data in values.items()
@@ -239,6 +253,11 @@ class LinkAlarmState:
         )
         return _encode_value(checkpoint)
 
+    def encode_unsent_ranges(self, checkpoint: bytes) -> bytes:
+        """Return the value of `UNSENT_KEY`. `checkpoint` must have all committed entries."""
+        digest = _compute_digest(checkpoint)
+        return msgspec.msgpack.encode(_UnsentRanges(1, digest, self.log.unsent_ranges))
+
     def _can_cause_recur(self, causes: RecurringCauses) -> bool:
         """An alarm can be raised again with an old start, but does not end before newer values."""
         if causes.type == "raised" or isinstance(causes.scope, str):
@@ -264,6 +283,10 @@ class LinkAlarmState:
 def encode_page(slot: int, events: list[LogEntry]) -> tuple[str, bytes]:
     """Return the key and value of the state record of a log page."""
     return f"{_PAGE_KEY_PREFIX}{slot}", _encode_value(_Page(4, events))
+
+
+def _compute_digest(checkpoint: bytes) -> bytes:
+    return hashlib.blake2b(checkpoint, digest_size=8).digest()
 
 
 def _encode_value(value: _Checkpoint | _Page) -> bytes:

@@ -5,7 +5,7 @@ from types import EllipsisType
 import numpy as np
 from numpy.typing import NDArray
 
-from rokstad.arrays import BoolArray, FloatArray, IntArray, allocation_free_kernel
+from rokstad.arrays import BoolArray, FloatArray, IntArray, allocation_free_kernel, kernel
 
 # A cell has no mean with a smaller fraction of its samples: it would describe another time span.
 _MIN_SAMPLE_FRACTION = 0.95
@@ -75,8 +75,21 @@ class MeanTable:
 
     def list_slots(self) -> IntArray:
         """Return the used slots in time order."""
-        slots = np.argsort(self.rows, kind="stable")
-        return slots[np.count_nonzero(self.rows == _UNUSED_ROW) :]
+        return _sort_slots(self.rows)
+
+
+@kernel
+def _sort_slots(rows: IntArray) -> IntArray:
+    """Return the used slots by row. From the oldest on, few are out of order."""
+    slots, count, first = np.empty(len(rows), np.int64), 0, np.argmax(rows) + 1
+    for index in range(first, first + len(rows)):
+        slot, position = index % len(rows), count
+        if rows[slot] != _UNUSED_ROW:
+            while position and rows[slots[position - 1]] > rows[slot]:
+                slots[position] = slots[position - 1]
+                position -= 1
+            slots[position], count = slot, count + 1
+    return slots[:count]
 
 
 @allocation_free_kernel

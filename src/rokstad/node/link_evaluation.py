@@ -6,7 +6,7 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
-from typing import Generic, TypeVar
+from typing import ClassVar, Generic, TypeVar
 
 import structlog
 
@@ -34,9 +34,6 @@ from rokstad.protocol.records import Record
 
 # The period at which the workers are asked whether they need a step.
 _TICK_SECONDS = 2.0
-# All workers have a step whenever link time passes a multiple of this, or a tick later without
-# link time. Python is several times faster for the second link in a row than for the first.
-_STEP_SECONDS = 10
 # The least time between two log lines about delayed evaluations.
 _DELAY_LOG_SECONDS = 60.0
 
@@ -67,8 +64,12 @@ class Checkpoint:
     def __init__(self, data_plane: DataPlaneService, owned: OwnedLink, key: str) -> None:
         self.lock = asyncio.Lock()
         self._data_plane, self._owned, self._key = data_plane, owned, key
-        # None while the replicated value is unknown.
         self._value: bytes | None = None
+
+    @property
+    def value(self) -> bytes | None:
+        """The value that this owner has written, or None while the replicated one is unknown."""
+        return self._value
 
     async def write_value(self, value: bytes, *, may_wait: bool = False) -> None:
         """Sync `value` on a majority, unless it is there. See `DataPlaneService.write_state`."""
@@ -88,6 +89,10 @@ class LinkEvaluator(ABC):
     `failure` and reloads the checkpoint. Evaluation then pauses, while results are still served.
     """
 
+    # Every link has a step when link time passes a multiple of this, or else a tick later. Python
+    # is several times faster for the second link in a row than for the first.
+    step_seconds: ClassVar[int]
+
     def __init__(
         self, context: NodeContext, data_plane: DataPlaneService, owned: OwnedLink, key: str
     ) -> None:
@@ -98,7 +103,7 @@ class LinkEvaluator(ABC):
         self._context, self._checkpoint = context, Checkpoint(data_plane, owned, key)
         self._failure_count, self._is_waiting = 0, False
         # The period of link time in which the last step began, and when the next is due at last.
-        self._step_period, self._step_deadline = 0, 0.0
+        self._step_period, self._step_deadline, self._is_new_period = 0, 0.0, True
 
     @property
     def is_idle(self) -> bool:
@@ -154,7 +159,7 @@ class LinkEvaluator(ABC):
         """Write the checkpoint if that is due."""
 
     def _get_period(self) -> int:
-        return (self.owned.second or 0) // _STEP_SECONDS
+        return (self.owned.second or 0) // self.step_seconds
 
     def _get_sensors(self) -> Sequence[SensorInfo]:
         return self._context.configuration.links[self.owned.link]
@@ -167,8 +172,9 @@ class LinkEvaluator(ABC):
         resume_time = time.monotonic() + delay
         try:
             while True:
+                self._is_new_period = self._get_period() != self._step_period
                 self._step_period = self._get_period()
-                self._step_deadline = time.monotonic() + _STEP_SECONDS + _TICK_SECONDS
+                self._step_deadline = time.monotonic() + self.step_seconds + _TICK_SECONDS
                 try:
                     if time.monotonic() >= resume_time and await self._evaluate_readings():
                         self.failure, self._failure_count = None, 0

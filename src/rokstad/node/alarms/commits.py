@@ -1,5 +1,6 @@
 """Replication of one link's alarm state and log."""
 
+import asyncio
 import math
 import secrets
 import time
@@ -7,7 +8,7 @@ from collections.abc import Callable, Sequence
 
 from rokstad.alarms.chunks import ChunkWriter
 from rokstad.alarms.model import AlarmEvent, LogEntry
-from rokstad.alarms.state import LinkAlarmState, encode_page
+from rokstad.alarms.state import UNSENT_KEY, LinkAlarmState, encode_page
 from rokstad.errors import UnavailableError
 from rokstad.node.link_evaluation import Checkpoint
 from rokstad.ownership.data_plane_service import DataPlaneService
@@ -16,7 +17,7 @@ from rokstad.ownership.link_tasks import require_ownership, write_owned_state
 from rokstad.protocol.records import Record
 
 # Without events, a checkpoint only bounds the readings that a successor evaluates again.
-_CHECKPOINT_SECONDS = 30.0
+_CHECKPOINT_SECONDS = 110.0
 # A new peak of an open alarm causes no event, and becomes visible after this delay.
 _REVISION_DELAY_SECONDS = 2.0
 
@@ -43,7 +44,9 @@ class StateCommitter:
         self._data_plane, self._owned, self._checkpoint = data_plane, owned, checkpoint
         self._state, self._on_commit, self._is_awaited = state, on_commit, is_awaited
         self._deadline = time.monotonic() + _CHECKPOINT_SECONDS
-        self._has_changes = False
+        self._has_changes = self._has_new_unsent = False
+        self._unsent_task: asyncio.Task[None] | None = None
+        self._unsent_record = Checkpoint(data_plane, owned, UNSENT_KEY)
         self._chunk_writer = ChunkWriter(lambda: secrets.token_hex(8))
         # The entries before this sequence number have been passed to the chunk writer.
         self._chunked_sequence = state.log.archived_sequence
@@ -98,6 +101,27 @@ class StateCommitter:
             while page := log.get_next_page():
                 await write_owned_state(self._data_plane, self._owned, *encode_page(*page))
                 log.confirm_page(*page)
+
+    def request_unsent_commit(self, group: asyncio.TaskGroup) -> None:
+        """Save the log's `unsent_ranges` soon, in a task of `group`.
+
+        They are a small record that amends one checkpoint, so a notification costs no other.
+        """
+        self._has_new_unsent = True
+        if self._unsent_task is None or self._unsent_task.done():
+            self._unsent_task = group.create_task(self._commit_unsent_ranges())
+
+    async def _commit_unsent_ranges(self) -> None:
+        while self._has_new_unsent:
+            async with self._checkpoint.lock:
+                self._has_new_unsent, checkpoint = False, self._checkpoint.value
+            if checkpoint is None or self.is_closed or self.is_failing:
+                return self.request_commit()
+            try:
+                value = self._state.encode_unsent_ranges(checkpoint)
+                await self._unsent_record.write_value(value, may_wait=True)
+            except UnavailableError:
+                return self.request_commit()
 
     def _create_chunks(self) -> None:
         """Divide the new entries into chunks, which the checkpoint then lists as its own."""

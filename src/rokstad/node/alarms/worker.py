@@ -6,11 +6,13 @@ import time
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 import structlog
 
 from rokstad.alarms.acknowledgements import AcknowledgementSet
 from rokstad.alarms.conditions import AlarmCondition, apply_conditions
+from rokstad.alarms.health import MAX_CHECK_INTERVAL_SECONDS
 from rokstad.alarms.model import (
     ActionEvent,
     Alarm,
@@ -77,6 +79,8 @@ class WorkerResources:
 class LinkWorker(LinkEvaluator):
     """Feeds the monitor. `state`, `committer` and `notifier` are valid only while `is_loaded`."""
 
+    step_seconds = MAX_CHECK_INTERVAL_SECONDS
+
     def __init__(self, resources: WorkerResources, owned: OwnedLink) -> None:
         super().__init__(resources.context, resources.data_plane, owned, CHECKPOINT_KEY)
         self._resources, self._link = resources, owned.link
@@ -91,6 +95,8 @@ class LinkWorker(LinkEvaluator):
         self._polled_conditions: _Conditions | None = None
         # The monotonic time from which a timeout, a shelf or a move needs a step at each tick.
         self._due_time = -math.inf
+        # Whether only readings have requested the next step, which then polls no source.
+        self._skips_sources = False
 
     def add_records(self, records: Sequence[Record]) -> None:
         """Request a step, unless `records` can wait for the periodic one."""
@@ -98,6 +104,7 @@ class LinkWorker(LinkEvaluator):
         if self.is_idle and not (self.feed.is_behind or self._screen.may_cause_event(records)):
             self._screened_count = len(self.feed.queue)
         else:
+            self._skips_sources |= self.is_idle and not self.feed.is_behind
             self.feed.wakeup.set()
 
     def needs_step(self) -> bool:
@@ -191,7 +198,7 @@ class LinkWorker(LinkEvaluator):
             self.state.log,
             get_sensors=self._get_sensors,
             get_open_alarms=lambda: self.committer.open_alarms,
-            request_commit=self.committer.request_commit,
+            request_commit=partial(self.committer.request_unsent_commit, group),
             read_old_entries=self._read_old_entries,
         )
         self.notifier = LinkNotifier(source, resources.dispatchers, group)
@@ -206,7 +213,8 @@ class LinkWorker(LinkEvaluator):
         self._screen = RecordScreen()
 
     async def _evaluate_readings(self) -> bool:
-        self._due_time = -math.inf
+        skips_sources = self._skips_sources and not self._is_new_period
+        self._due_time, self._skips_sources, inputs = -math.inf, False, self._inputs
         self._update_channels()
         await self._merger.load_branch()
         monitor, feed, owned = await self._update_monitor(), self.feed, self.owned
@@ -256,7 +264,8 @@ class LinkWorker(LinkEvaluator):
                 due_time = time.monotonic() + due_second - max(second, link_second)
         if owned.collector:
             owned.collector.set_urgent_starts(monitor.find_urgent_starts())
-        self._apply_conditions(monitor)
+        if not (skips_sources and inputs is self._inputs):
+            self._apply_conditions(monitor)
         if is_behind:
             await self._merge_acknowledgements()
         if is_caught_up:

@@ -8,6 +8,7 @@ from rokstad.alarms.drift import list_acceptance_actions, list_drift_conditions
 from rokstad.configuration.sensor_changes import index_installations
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.owned import ServedLink
+from rokstad.drift.group import SHORT_ROW_SECONDS
 from rokstad.drift.installations import group_series
 from rokstad.drift.monitor import DriftMonitor
 from rokstad.drift.state import (
@@ -43,6 +44,8 @@ class DriftWorker(LinkEvaluator):
     `departures`, `alarm_conditions` and `drifting_since` are as of the last commit, so nobody sees
     a verdict that a failover could revert.
     """
+
+    step_seconds = SHORT_ROW_SECONDS
 
     def __init__(
         self,
