@@ -105,7 +105,7 @@ class Series:
 
     def find_next_unknown(self, second: int) -> int:
         """Return the first such second from `second` on, or UNBOUNDED."""
-        known, second = self.known, max(second, self._horizon)
+        known, second = self.known, second if second > self._horizon else self._horizon
         if (index := bisect_right(known, (second, UNBOUNDED))) and second < known[index - 1][1]:
             second = known[index - 1][1]
         return second if second < self.valid_until else UNBOUNDED
@@ -198,8 +198,8 @@ class Series:
         if (first := self.start) is None or not self.is_start_durable:
             return None
         for start, end in self.durable:
-            if start <= first < min(end, self.valid_until):
-                return min(end, self.valid_until)
+            if start <= first < end and first < self.valid_until:
+                return end if end < self.valid_until else self.valid_until
         return first if self._horizon == first < self.valid_until else None
 
     def _claim_unknown(self, start: int, end: int) -> list[Range]:

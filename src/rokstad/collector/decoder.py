@@ -34,9 +34,10 @@ class Decoder(msgspec.Struct):
 
     def can_test(self, tag_bits: int) -> bool:
         """Return whether the link can pay for a wrong candidate, and count a refusal."""
-        is_within_budget = self.risk.can_test(tag_bits)
-        self.counters["refused_short_tags"] += not is_within_budget
-        return is_within_budget
+        if self.risk.can_test(tag_bits):
+            return True
+        self.counters["refused_short_tags"] += 1
+        return False
 
     def check_tag(self, mode: Mode, tag_bits: int, expected: int, actual: int) -> bool:
         """Return whether the tags are equal. The caller has asked `can_test`."""

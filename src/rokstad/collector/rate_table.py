@@ -122,6 +122,8 @@ class RateTable:
         state = RateState.STABLE if is_complete else RateState.UNKNOWN
         self.entries = [RateEntry(state) for _ in range(sensor_count)]
         self.cells = np.zeros((sensor_count, 2, 2), np.int64)
+        # The addresses whose next block may have no standing grant.
+        self.polled_addresses: set[int] = set()
         self.has_unknown_cells = np.zeros(sensor_count, np.bool_)
         for address, entry in enumerate(self.entries):
             record = summary.rates.get(address)
@@ -215,5 +217,7 @@ class RateTable:
     def _update_cells(self, address: int) -> None:
         entry = self.entries[address]
         self.has_unknown_cells[address] = entry.has_unknown_cell
+        is_polled = entry.pending or not entry.active.grant
+        (self.polled_addresses.add if is_polled else self.polled_addresses.discard)(address)
         grants = (rate and rate.grant for rate in (entry.active, entry.pending))
         self.cells[address] = [(each.start_ms, each.size) if each else (0, 0) for each in grants]

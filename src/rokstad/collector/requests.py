@@ -87,7 +87,7 @@ class Request(NamedTuple):
     grant: Grant | None = None
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class RequestFinder:
     """Derives the requests of one frame, whose blocks can end up to `horizon`.
 
@@ -195,8 +195,8 @@ class RequestFinder:
     def create_block(self, row: SensorRow, start: int, end: int) -> BlockId:
         """Return the block from `start` to the last second before `end` that is still needed."""
         if row.series.start is not None:
-            limits = row.series.valid_from, *(other.start for other in row.blocks)
-            end = min([end, *(limit for limit in limits if limit > start)])
+            for limit in (row.series.valid_from, *[other.start for other in row.blocks]):
+                end = limit if start < limit < end else end
             end = row.series.find_unknown(start, end)[-1][1]
         return BlockId(end, row.address, start)
 
@@ -258,7 +258,7 @@ class RequestFinder:
 
     def _find_unrequested(self, row: SensorRow, first: int) -> int:
         first = row.series.find_next_unknown(first)
-        for other in sorted(row.blocks):
+        for other in sorted(row.blocks) if row.blocks else ():
             if other.start <= first < other.end:
                 first = row.series.find_next_unknown(other.end)
         return first

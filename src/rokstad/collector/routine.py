@@ -41,6 +41,8 @@ class RoutinePath:
     _learner: CostLearner
     _statistics: LinkStatistics
     _anchors: Anchors
+    _detector: ShakingDetector
+    _airtime: Airtime
     # The packed symbols of the last block.
     _payload: ByteArray
 
@@ -60,18 +62,15 @@ class RoutinePath:
         reception = self._receiver.attempt_block(block, slot, payload)
         if not (reception and reception.group and reception.symbols is not None):
             return None
-        (end, address, start), symbols, size = block, reception.symbols, len(payload)
-        payload_size, roughness = self._learn_block(
+        (end, address, start), symbols = block, reception.symbols
+        payload_size = self._learn_block(
             address, start, symbols, reception.group, reception.index,
-            reception.prediction or get_empty_prediction(), size, reception.body_size,
-            reception.is_truncated, self._airtime.get_cell(slot.size),
-            self._airtime.get_duration(size), self._scheduler.frontier,
+            reception.prediction or get_empty_prediction(), len(payload), slot.size,
+            reception.body_size, reception.is_truncated, self._scheduler.frontier,
         )  # fmt: skip
         if not payload_size:
             return None
         self._statistics.record_packet("syndrome" if reception.lanes else "self_contained", payload)
-        if end - start >= ROUGHNESS_SECONDS:
-            self._detector.record_block(address, end, roughness)
         row = self._table.rows[address]
         row.rate.unverified_count = 0
         row.series.append_range(end)
@@ -80,20 +79,20 @@ class RoutinePath:
     @allocation_free_kernel
     def _learn_block(
         self, address: int, start: int, symbols: IntArray, group: Group, index: int,
-        prediction: Prediction, size: int, body_size: int, is_truncated: bool, cell_us: int,
-        duration_us: int, frontier: int,
-    ) -> tuple[int, int]:  # fmt: skip
-        """Return the size of `_payload` and the roughness, or zeros for a block with markers.
+        prediction: Prediction, size: int, max_size: int, body_size: int, is_truncated: bool,
+        frontier: int,
+    ) -> int:  # fmt: skip
+        """Return the size of `_payload`, or 0 for a block with markers.
 
-        Its packet of `size` bytes took `duration_us` of a cell of `cell_us`. `body_size` is
-        negative after a syndrome.
+        Its packet had `size` of its grant's `max_size` bytes. `body_size` is negative after a
+        syndrome.
         """
         if has_markers(symbols):
-            return 0, 0
+            return 0
         row, end = self._table.rows[address], start + len(symbols)
         self._table.record_slot(row, end, 0, end, True)
-        row.unaccounted_us += cell_us
-        row.duty.spend_credit(end, duration_us)
+        row.unaccounted_us += self._airtime.get_cell(max_size)
+        row.duty.spend_credit(end, self._airtime.get_duration(size))
         self._statistics.record_slot(0, False)
 
         self._anchors.record_symbols(address, start, symbols)
@@ -108,4 +107,6 @@ class RoutinePath:
         size = size - HEADER_BYTES if body_size < 0 else body_size
         self._accounts.record_block(row, start, end, size, 0, 0, frontier, end)
         self._statistics.record_block(address, start, end, end)
-        return write_symbols(symbols, self._payload), measure_roughness(symbols)
+        if len(symbols) >= ROUGHNESS_SECONDS:
+            self._detector.record_block(address, end, measure_roughness(symbols))
+        return write_symbols(symbols, self._payload)

@@ -520,7 +520,10 @@ class Scheduler:
 
     def _update_frontier(self) -> None:
         if self._second - self._frontier_second >= self._grid.block_length / 8:
-            prefix_ends = [row.series.prefix_end for row in self.table.rows if row.is_reachable]
+            series = self.table.series
+            if self.table.reachable_count < len(series):
+                series = [row.series for row in self.table.rows if row.is_reachable]
+            prefix_ends = [each.prefix_end for each in series]
             ends = sorted([end for end in prefix_ends if end is not None]) or [self.frontier]
             self.frontier, self._frontier_second = ends[len(ends) * 3 // 4], self._second
 
@@ -580,11 +583,8 @@ class Scheduler:
         while self._wake_ups and self._wake_ups[0][0] <= second + 1:
             addresses.add(heapq.heappop(self._wake_ups)[1])
         for end in range(second + 1, finder.horizon + 1):
-            is_leased = self._is_leased(end - 1)
-            for address in self._grid.get_addresses(end):
-                rate = table.rows[address].rate
-                if rate.pending or not (is_leased and rate.active.grant):
-                    addresses.add(address)
+            due, polled = self._grid.get_addresses(end), self._layout.polled_addresses
+            addresses.update(polled.intersection(due) if self._is_leased(end - 1) else due)
         for address in addresses:
             row, count = table.rows[address], len(requests)
             series = row.series

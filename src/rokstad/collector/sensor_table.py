@@ -206,7 +206,7 @@ class SensorTable:
             )
             for address, each in enumerate(series)
         ]  # fmt: skip
-        self.changed = set(range(len(series)))
+        self.series, self.changed = series, set(range(len(series)))
         self.loss, self.reachable_count, self.reachable_second = _INITIAL_LOSS, len(series), second
         self._block_length, self._slot_count = block_length, _INITIAL_LOSS_SLOTS
         self._heard_count = sum(row.answer_count for row in self.rows)

@@ -3,9 +3,11 @@
 A unit of roughness is half an octave. Each sensor is compared with its own usual roughness.
 """
 
-from collections import deque
+import numpy as np
 
+from rokstad.arrays import FloatArray, IntArray, allocation_free_kernel
 from rokstad.protocol.envelopes import ROUGHNESS_SECONDS
+from rokstad.structs import compiled_struct, interpreted_method
 
 # A sensor is rough from this excess over its usual roughness, which a storm does not reach.
 _ROUGH_EXCESS = 8
@@ -25,25 +27,32 @@ _ONSET_COUNT, _OBSERVATION_COUNT = 5, 16
 _INDICATOR_COUNT, _END_COUNT = 8, 3
 
 
+@compiled_struct
 class ShakingDetector:
     """While it `is_shaking`, only recent observations of the `indicators` can end that."""
 
+    is_shaking: bool
+    # Whether the link has just begun to fall behind, or an aftershock is likely.
+    is_disrupted: bool
+    # Both are by address.
+    _usual: FloatArray
+    _block_counts: IntArray
+    # A bit for each of the last observations, which is set if it was rough.
+    _outcomes: int
+    # An observation that ends before this second is outdated. It is 0 before the first one.
+    _recent_start: int
+
     def __init__(self, sensor_count: int) -> None:
-        self.is_shaking = False
-        # Whether the link has just begun to fall behind, or an aftershock is likely.
-        self.is_disrupted = False
         # By address: the greatest excess during the last shaking.
         self.indicators: dict[int, float] = {}
-        self._usual, self._block_counts = [_MIN_USUAL_ROUGHNESS] * sensor_count, [0] * sensor_count
-        self._outcomes: deque[bool] = deque(maxlen=_OBSERVATION_COUNT)
-        # An observation that ends before this second is outdated.
-        self._recent_start: int | None = None
-        self._calm_count = 0
+        self._usual = np.full(sensor_count, _MIN_USUAL_ROUGHNESS)
+        self._block_counts, self._calm_count = np.zeros(sensor_count, np.int64), 0
 
     def has_reference(self, address: int) -> bool:
         """Return whether the sensor's usual roughness is known."""
-        return self._block_counts[address] >= _INITIAL_BLOCKS
+        return bool(self._block_counts[address] >= _INITIAL_BLOCKS)
 
+    @allocation_free_kernel
     def record_block(self, address: int, end: int, roughness: int) -> None:
         """Observe the last seconds of a block, and learn the sensor's usual roughness."""
         step = max(roughness - self._usual[address], 0.0)
@@ -59,19 +68,26 @@ class ShakingDetector:
             return False
         excess, first = roughness - self._usual[address], self._recent_start or end
         is_rough = excess >= (_DISRUPTIVE_EXCESS if self.is_disrupted else _ROUGH_EXCESS)
-        if is_recent := end >= first:
+        is_recent = end >= first
+        if is_recent:
             self._recent_start = max(first, end - ROUGHNESS_SECONDS)
-            self._outcomes.append(is_rough)
-            if is_rough and not self.is_shaking and sum(self._outcomes) >= _ONSET_COUNT:
-                self.is_shaking, self.indicators = True, {}
+            self._outcomes = (2 * self._outcomes + int(is_rough)) % (1 << _OBSERVATION_COUNT)
+        if self.is_shaking or (is_recent and is_rough):
+            return self._follow_shaking(address, end, float(excess), is_recent)
+        return False
+
+    @interpreted_method
+    def _follow_shaking(self, address: int, end: int, excess: float, is_recent: bool) -> bool:
+        """Continue `record_observation` for a rough one, or for any during shaking."""
         if not self.is_shaking:
-            return is_recent and is_rough
+            if self._outcomes.bit_count() < _ONSET_COUNT:
+                return True
+            self.is_shaking, self.indicators = True, {}
         if is_recent and address in self.indicators:
             self._calm_count = (self._calm_count + 1) * (excess < _CALM_EXCESS)
         if self._calm_count >= _END_COUNT:
             self.is_shaking, self._calm_count = False, 0
-            self._outcomes.clear()
-            self._recent_start = end
+            self._outcomes, self._recent_start = 0, end
         elif excess >= _DISRUPTIVE_EXCESS:
             self._rank_indicator(address, excess)
         return False

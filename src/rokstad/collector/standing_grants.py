@@ -44,6 +44,7 @@ class StandingLayout:
         self.inherited_lease_end: int | None = None
         self._rotation, self._block_length = grid.rotation, grid.block_length
         self._phases = np.array([each.phase for each in grid.positions], np.int64)
+        self.polled_addresses = rates.polled_addresses
         self._cells, self._has_unknown_cells = rates.cells, rates.has_unknown_cells
         self._has_ends, self._is_gone_callback = np.array(has_ends, np.bool_), is_gone
         self._alert_cells = AlertCells(airtime, self.address_count, grid.block_length)

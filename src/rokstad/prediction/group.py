@@ -40,6 +40,8 @@ class Group:
     A block must start at most `get_open_seconds` before the newest block end.
     """
 
+    # Whether most sensors' errors have heavier tails than a Gaussian's.
+    has_heavy_tails: bool
     _readings: Readings
     _history: History
     _factors: FactorPredictor
@@ -64,6 +66,7 @@ class Group:
         self._adaptive = AdaptivePredictor(readings, self._history, rows)
         self._evaluations = ModelEvaluations(rows.stop - rows.start)
         self._is_faulty = np.zeros(rows.stop - rows.start, np.bool_)
+        self.has_heavy_tails = self._factors.shape.index > 0
         self._allocate_trace(0)
         self._review_second = readings.head
         # Until this second, sensors that take to the regression may do so for a disturbance.
@@ -75,11 +78,6 @@ class Group:
         return self.row_count >= CONVERGED_ROWS and (
             not self._regression_rows or self._history.is_steady
         )
-
-    @property
-    def has_heavy_tails(self) -> bool:
-        """Whether most sensors' errors have heavier tails than a Gaussian's."""
-        return (self._regressions.shape if self._regression_rows else self._factors.shape).index > 0
 
     @property
     def row_count(self) -> int:
@@ -212,6 +210,8 @@ class Group:
         self._regression_share = np.count_nonzero(uses_regression) / len(uses_regression)
         is_majority = self._regression_share > 0.5
         self._regression_rows = self._regressions.count_rows() if is_majority else 0
+        fitted = self._regressions if self._regression_rows else self._factors
+        self.has_heavy_tails = fitted.shape.index > 0
 
     @property
     def _is_unstable(self) -> bool:

@@ -25,4 +25,4 @@ class ShapeChoice:
     def review_costs(self) -> None:
         """Choose the shape again."""
         self.index = int(self.costs.argmin()) if self.costs.any() else _INITIAL_SHAPE
-        self.costs *= _COST_DECAY
+        self.costs[:] *= _COST_DECAY
