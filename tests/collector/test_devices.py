@@ -133,6 +133,35 @@ def test_new_flash_at_an_address_of_an_earlier_release_is_asked_for_few_reports(
     assert sum(g.terms.kind in STREAM_KINDS for each in run.beacons for g in each.grants) < 50
 
 
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("copy_second", [None, 150], ids=["reassigned", "older_copy"])
+def test_reassigned_flash_completes_its_former_installation(copy_second, has_failover):
+    run = LinkRun(create_values(2, 900), max_age=20)
+    run.values[:, 1] = run.values[:, 0]
+    first, second = run.config.sensors
+    sensors = replace(first, valid_until=START + 400), replace(second, valid_from=START + 400)
+    run.config = replace(run.config, sensors=(sensors[0], replace(sensors[1], sensor_id="s0")))
+    former, device = run.field.devices
+    device._provisioning = provision_sensors(run.config)[1]
+    device.reboot(START + 9999)
+    run.start_collector(Epoch(2, 1))
+    flash = copy_flash(run.run_until(copy_second)) if copy_second else None
+    run.run_until(200)
+    for restart_second in (200, 300):
+        former.take_samples(run.run_until(restart_second).field._probes, START + restart_second)
+        former.reboot(START + 9999)
+    stored = list(run.run_until(420).summary.covered[0])
+    device.flash, device.on_air_from = flash or copy_flash(run), START + 420
+    device._sampled_until = device.flash.bounds.next_second
+    device.reboot(START + 420)
+    while 1 not in run.summary.branches:
+        run.run_until(run.elapsed_seconds + 1)
+    if has_failover:
+        run.start_collector(Epoch(3, 1))
+    assert run.run_until(800).summary.covered[0] == (stored if flash else [(START, START + 400)])
+    assert sorted(run.summary.branches) == [0, 1] and not run.collector.list_duplicate_addresses()
+
+
 def test_moved_flash_continues_the_series_with_its_backlog():
     run = LinkRun(create_values(3, 600), max_age=20).run_until(100)
     run.field.devices[0].reboot(START + 9999)

@@ -17,9 +17,10 @@ from msgspec.structs import replace
 from rokstad.collector import events, risk
 from rokstad.collector.coverage import UNBOUNDED, Series, load_series
 from rokstad.collector.decoder import Decoder
+from rokstad.collector.devices import DeviceTracker, load_streams
 from rokstad.collector.envelopes import EnvelopePlanner
 from rokstad.collector.events import Refusal
-from rokstad.collector.identity import Inquiry, StreamDirectory, Suspicions
+from rokstad.collector.identity import Suspicions
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
@@ -27,7 +28,7 @@ from rokstad.collector.receiver import Receiver
 from rokstad.collector.routine import RoutinePath
 from rokstad.collector.scheduler import Scheduler
 from rokstad.collector.second_devices import SecondDevices
-from rokstad.collector.sensor_table import Presence, SensorTable
+from rokstad.collector.sensor_table import SensorTable
 from rokstad.collector.side_information import SideInformation
 from rokstad.collector.slot_matching import SlotMatcher
 from rokstad.collector.standing_grants import StandingLayout
@@ -61,10 +62,7 @@ from rokstad.protocol.schedule import (
     BlockGrid,
     get_block_length,
 )
-from rokstad.protocol.streams import NO_PARENT, StreamHeader
 
-# A beacon that is not yet planned starts at least this long after the last tick.
-_BEACON_LEAD_SECONDS = 2
 # The key of the `_LinkMemory`.
 MEMORY_KEY = "collector/link/2"
 # The key of its version 1, which ends with the same field.
@@ -116,7 +114,6 @@ class LinkCollector:
         self._records: list[Record] = []
         # The slots since the last second in which any slot had a packet.
         self.empty_slot_count = 0
-        # Sequence number 0 is that of the deferral which the owner writes for an empty disk.
         self._sequence = itertools.count(1)
         self._beacon_key, self._airtime = config.derive_beacon_key(), Airtime(config.budget)
         self._series = load_series(config.sensors, summary, repairing or {})
@@ -134,7 +131,7 @@ class LinkCollector:
         elif old_memory := summary.states.get(_OLD_MEMORY_KEY):
             self._memory = _LinkMemory(False, tuple(msgspec.msgpack.decode(old_memory.value)[-1]))
         branches = [each for each in summary.branches.values() if each.address < sensor_count]
-        self._directory, self._suspicions = StreamDirectory(branches), Suspicions(length)
+        self._suspicions = Suspicions(length)
 
         side_information = SideInformation(config, neighbourhood)
         self._rate_revision = summary.rate_revision
@@ -149,9 +146,7 @@ class LinkCollector:
             is_complete=is_rate_table_complete, get_revision=self._get_revision,
             unverified_revision=unverified.revision if unverified else None,
         )  # fmt: skip
-        for branch in branches:
-            if branch.stream_id == branch.address:
-                self._load_stream(table, branch)
+        self._records += load_streams(table, branches, second)
         decoder = Decoder(self._risk, self._statistics.counters)
         self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
         self._others = SecondDevices(config, summary, repairing or {}, self.receiver, decoder)
@@ -188,6 +183,10 @@ class LinkCollector:
             self.receiver, self.scheduler, self.rate_controller, side_information,
             self._statistics, self._envelopes.detector, self._airtime,
         )  # fmt: skip
+        self._devices = DeviceTracker(
+            config.sensors, branches, self.scheduler, self.rate_controller, self._others
+        )
+        self._record_released_events()
         if open_grants or saved_memory or has_cells:
             self.scheduler.inherit_grants(known_grants)
 
@@ -259,7 +258,8 @@ class LinkCollector:
                     self._rate_revision = max(self._rate_revision, record.revision)
                     self._sensors.changed.add(record.address)
                 case Branch() if record.address < len(self._series):
-                    self._confirm_branch(record)
+                    self._devices.confirm_branch(record, self.second)
+                    self._record_released_events()
 
     def confirm_coverage(self, covered: Mapping[int, Sequence[Range]]) -> None:
         """Note that the ranges in `covered`, by branch, are on a majority."""
@@ -309,17 +309,6 @@ class LinkCollector:
     def _find_series(self, branch_id: int) -> Series | None:
         is_address = branch_id < len(self._series)
         return self._series[branch_id] if is_address else self._others.series.get(branch_id)
-
-    def _load_stream(self, table: RateTable, branch: Branch) -> None:
-        """Follow a `branch` that is newer than the rate record, or a clock that went back."""
-        entry, stream_id = table.entries[branch.address], branch.streams[-1].stream_id
-        entry.header = _get_header(branch)
-        if entry.stream_id != stream_id or entry.stream_second > self.second + _BEACON_LEAD_SECONDS:
-            # An operator may have chosen another device, which has another rate.
-            entry.is_doubted |= entry.stream_id not in (0, *(s.stream_id for s in branch.streams))
-            second = self.second + _BEACON_LEAD_SECONDS
-            if record := table.bind_stream(branch.address, stream_id, second):
-                self._records.append(record)
 
     def _get_sensor_status(self, address: int) -> SensorStatus:
         entry, end = self.rate_controller.table.entries[address], self._series[address].known_end
@@ -381,7 +370,7 @@ class LinkCollector:
                 len(payloads) == 1
                 and slot.block
                 and scheduler.is_routine(slot)
-                and slot.address not in self._directory.inquiries
+                and not self._devices.is_held(slot.address)
                 and (record := self._routine.receive_block(slot.block, slot, payloads[0]))
             ):
                 self._records.append(record)
@@ -417,32 +406,34 @@ class LinkCollector:
             scheduler.acknowledger.is_claim_due = True
 
     def _dispatch_events(self, receiver_events: Iterable[events.ReceiverEvent]) -> None:
-        inquiries = self._directory.inquiries
+        devices = self._devices
         for event in receiver_events:
-            if isinstance(event, events.BlockDecoded):
-                address = event.block.address
-                if event.stream:
-                    self._record_stream(address, event.stream, 0)
-            else:
-                address = getattr(event, "address", -1)
-            if isinstance(event, events.PacketRefused) and event.reason is Refusal.SECOND_DEVICE:
-                self._suspicions.record_suspicion(address, self.second)
             self.rate_controller.handle_event(event)
             self.scheduler.handle_event(event)
-            if not (inquiries and self._hold_event(address, event)):
-                self._record_event(event)
+            match event:
+                case events.ReportVerified(report=reports.StreamReport() as report):
+                    devices.record_report(event.address, report, event.depth, self.second)
+                case events.ReportVerified(report=reports.RateReport()):
+                    self._dispatch_events(self.receiver.release_packets(event.address, self.second))
+                case events.BlockDecoded(block=block):
+                    if event.stream:
+                        devices.record_report(block.address, event.stream, 0, self.second)
+                    if devices.admit_event(block.address, event):
+                        self._record_event(event)
+                case events.ReportVerified() | events.AlertVerified() | events.EnvelopeVerified():
+                    if devices.admit_event(event.address, event):
+                        self._record_event(event)
+                case events.PacketRefused(reason=Refusal.SECOND_DEVICE):
+                    self._suspicions.record_suspicion(event.address, self.second)
+        self._record_released_events()
 
-    def _hold_event(self, address: int, event: events.ReceiverEvent) -> bool:
-        """Keep `event` while the owner decides which stream supplies the seconds of `address`."""
-        if (inquiry := self._directory.inquiries.get(address)) is None:
-            return False
-        stream_id = self.rate_controller.table.entries[address].stream_id
-        if isinstance(event, events.BlockDecoded) and event.stream:
-            stream_id = event.stream.header.stream_id
-        elif not inquiry.is_proposed:
-            return False
-        inquiry.events.append((stream_id, event))
-        return True
+    def _record_released_events(self) -> None:
+        devices = self._devices
+        while devices.released_events:
+            self._record_event(devices.released_events.pop(0))
+        if devices.proposals:
+            self._records += devices.proposals
+            devices.proposals.clear()
 
     def _record_event(self, event: events.ReceiverEvent) -> None:
         if isinstance(event, events.BlockDecoded):
@@ -455,7 +446,7 @@ class LinkCollector:
         elif isinstance(event, events.EnvelopeVerified):
             self._record_envelope(event)
         elif isinstance(event, events.ReportVerified):
-            self._record_report(event.address, event.report, event.depth)
+            self._record_report(event.address, event.report)
 
     def _record_alert(self, alert: events.AlertVerified) -> None:
         """A critical sample is a block, so that it outlasts newer readings and its sensor."""
@@ -476,7 +467,7 @@ class LinkCollector:
         if extremes := report.extremes:
             self._record_report(address, reports.Reading(extremes.last_second, extremes.last))
 
-    def _record_report(self, address: int, report: reports.Report, depth: int = 0) -> None:
+    def _record_report(self, address: int, report: reports.Report) -> None:
         if isinstance(report, reports.Reading):
             reading = NewestReading(address, report.second, report.symbol)
             self._add_records(
@@ -484,72 +475,9 @@ class LinkCollector:
                     reading, self.rate_controller.get_limits(address)
                 )
             )
-        elif isinstance(report, reports.StreamReport):
-            self._record_stream(address, report, depth)
         elif isinstance(report, reports.BoundsReport):
             bounds = report.first_second, report.oldest_second
             self._add_records(self._series[address].record_bounds(address, *bounds))
-        else:
-            self._dispatch_events(self.receiver.release_packets(address, self.second))
-
-    def _record_stream(self, address: int, report: reports.StreamReport, depth: int) -> None:
-        """Follow a reported stream to a recorded one, and propose those that lie between."""
-        directory, row = self._directory, self._sensors.rows[address]
-        if not depth and (branch := directory.find_branch(address, report.header.stream_id)):
-            # The ancestry of another device may be incomplete.
-            row.stream_attempts *= row.stream_depth > 0
-            row.needs_provisional_admission = not row.is_restarting
-            self._record_device(branch)
-        elif inquiry := directory.add_report(address, report, depth):
-            streams, inquiry.is_proposed = directory.list_streams(address, row.rate.series_id)
-            if inquiry.is_proposed:
-                row.stream_depth, row.stream_attempts, row.awaits_branch = 0, 0, True
-                self._records += streams
-            else:
-                # Another answer comes from a second device, or from one that has restarted again.
-                is_expected = not depth or len(streams) == depth + 1
-                self.scheduler.request_stream(address, len(streams) * is_expected)
-
-    def _confirm_branch(self, branch: Branch) -> None:
-        address, stream_id = branch.address, branch.streams[-1].stream_id
-        if not self._directory.add_branch(branch):
-            return
-        row, inquiry = self._sensors.rows[address], self._directory.inquiries.get(address)
-        if branch.stream_id != address:
-            self._others.record_branch(branch, self.second, is_heard=False)
-        elif row.rate.stream_id != stream_id:
-            row.needs_admission, row.rate.header = True, _get_header(branch)
-            row.reported_second = self.second
-            if row.rate.stream_id or not (inquiry and inquiry.events):
-                self.scheduler.resume_sensor(address)
-            self.rate_controller.bind_stream(address, stream_id, self.second + _BEACON_LEAD_SECONDS)
-            if (root := branch.streams[0]).parent_id == NO_PARENT:
-                self._add_records(row.series.record_bounds(address, root.start, root.start))
-        self._sensors.changed.add(address)
-        if inquiry and inquiry.is_proposed and inquiry.newest_id == stream_id:
-            self._finish_inquiry(branch, inquiry)
-
-    def _finish_inquiry(self, branch: Branch, inquiry: Inquiry) -> None:
-        row = self._sensors.rows[branch.address]
-        del self._directory.inquiries[row.address]
-        row.awaits_branch = False
-        self._record_device(branch)
-        for stream_id, event in inquiry.events:
-            if stream_id == row.rate.stream_id:
-                self._record_event(event)
-
-    def _record_device(self, branch: Branch) -> None:
-        """Answer a device that has reported the newest stream of `branch`."""
-        row = self._sensors.rows[branch.address]
-        row.needs_admission = True
-        if branch.stream_id != row.address:
-            self._others.record_branch(branch, self.second, is_heard=True)
-            row.has_second_device = True
-            if row.is_restarting:  # An admission displaces no unreported device.
-                self.scheduler.request_stream(row.address, 0)
-            return
-        if row.presence is not Presence.PRESENT:
-            self._sensors.set_presence(row, Presence.PRESENT, self.second)
 
     def _add_records(self, records: list[Record]) -> None:
         self._records += records
@@ -595,8 +523,3 @@ class LinkCollector:
         if memory != self._memory:
             self._memory, value = memory, msgspec.msgpack.encode(memory)
             self._records.append(StateRecord(MEMORY_KEY, self._get_revision(), value))
-
-
-def _get_header(branch: Branch) -> StreamHeader:
-    stream = branch.streams[-1]
-    return StreamHeader(stream.parent_id, stream.nonce, stream.start, stream.time_error)
