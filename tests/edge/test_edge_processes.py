@@ -1,6 +1,7 @@
 """`rokstad edge` with a real gateway, sensors and node, through an outage and a power cut."""
 
 import time
+from datetime import datetime
 
 import numpy as np
 import pytest
@@ -85,8 +86,13 @@ def test_dam_is_collected_and_warned_while_the_cluster_is_down(site, tmp_path, m
     with cluster.create_client() as client:
         events = client.send_request("GET", "/api/v1/alarms/events").json()["events"]
     crossings = [each for each in events if each["alarm"]["condition"] == "high_high"]
-    assert [each["type"] for each in crossings] == ["cleared", "raised"]
-    assert crossings[1]["sampled_at"] == event["sampled_at"]
+    # The restarted edge's envelope can end the alarm before the readings give the exact time.
+    *corrected, cleared, raised = (each["type"] for each in crossings)
+    assert (raised, cleared) == ("raised", "cleared") and set(corrected) <= {"corrected"}
+    alarm = crossings[0]["alarm"]
+    assert (alarm["started_at"], alarm["occurrence_count"]) == (event["sampled_at"], 1)
+    start, end = (datetime.fromisoformat(alarm[name]) for name in ("started_at", "cleared_at"))
+    assert 5 <= (end - start).total_seconds() <= 8
 
 
 def test_edge_has_only_its_links_and_revoking_it_rotates_their_keys(site, tmp_path):
