@@ -58,7 +58,8 @@ class AirtimeRecorder:
         second, cell_us = slot.starts_us[0] // 10**6, self.airtime.get_cell(slot.size)
         kind = slot.grant.terms.kind if slot.grant else None
         if not slot.block:
-            item = "reports" if kind == GrantKind.NEWEST_REPORT else "other"
+            items = {GrantKind.NEWEST_REPORT: "reports", GrantKind.ENVELOPE: "envelopes"}
+            item = items.get(kind, "other")
             self.charges.append((second, item, cell_us))
         elif not size:
             times = self.sent_times[slot.address, second]
@@ -114,8 +115,7 @@ def measure_airtime(scenario, outage_seconds):
     last_late_second = start
     while field.second < last_late_second + CURRENT_AGE:
         arrivals = field.run_second()
-        step = collector.advance(field.second, arrivals)
-        collector.confirm_records(step.records)
+        step = link.advance(field.second, arrivals)
         for beacon in step.beacons:
             field.transmit_beacon(beacon)
         field.drain_log()

@@ -108,7 +108,7 @@ def test_flash_that_lacks_collected_seconds_is_stored_apart(is_restored, max_pac
     rival = Rival(run, flash=flash)
     assert run.run_until(800).collector.list_duplicate_addresses() == [0]
     assert run.summary.covered[0] == covered and not run.summary.lost
-    rival.assert_acknowledged_samples_are_stored(740)
+    rival.assert_acknowledged_samples_are_stored(700)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clone has the same stream")

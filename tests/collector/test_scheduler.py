@@ -31,15 +31,18 @@ def test_backlog_advances_along_one_frontier_in_long_staggered_blocks():
     run = LinkRun(np.zeros((2200, 200)), radio=radio, events=events).run_until(2200)
     blocks = [each for each in run.blocks if 800 < each.start - run.start < 1300]
     ends = np.array([block.end for block in blocks])
-    assert (np.maximum.accumulate(ends) - ends).max() <= 56
+    # A frame divides its packets among its seconds in any order.
+    frames = [sorted({grant.end for grant in each.grants} & {*ends}) for each in run.beacons]
+    granted_ends = np.concatenate(frames)
+    assert (np.maximum.accumulate(granted_ends) - granted_ends).max() <= 56
     assert all(6 * 56 <= block.end - block.start <= 7 * 56 + 1 for block in blocks)
     assert max(Counter(ends.tolist()).values()) <= 4
 
 
-def test_double_blocks_drain_the_lag_of_a_nearly_full_link():
+def test_long_blocks_drain_the_lag_of_a_nearly_full_link():
     radio = RadioSettings(130, packet_overhead_bytes=12, loss=0.0)
     run = LinkRun(create_values(200, 1200), radio=radio).run_until(1200)
-    assert sum(block.end - block.start == 2 * 56 for block in run.blocks) >= 150
+    assert sum(block.end - block.start > 70 for block in run.blocks) >= 150
     assert run.collector.scheduler.is_leasing
     assert run.ages[900:1100].min() > 0 and np.percentile(run.ages[900:1100], 99) <= 60
 
@@ -50,7 +53,7 @@ def test_throughput_stays_at_capacity_under_overload():
     assert sum(run.byte_counts[second] for second in range(200, 600)) >= 0.8 * 250 * 400
 
 
-@pytest.mark.parametrize(("loss", "expected_counts"), [(0.0, {1}), (0.3, {2, 3}), (0.6, {3, 4, 5})])
+@pytest.mark.parametrize(("loss", "expected_counts"), [(0.0, {1}), (0.3, {2, 3}), (0.6, {4, 5, 6})])
 def test_beacon_is_repeated_as_often_as_the_loss_repays(loss, expected_counts):
     values = np.random.default_rng(1).normal(0, 30, (600, 200))
     run = LinkRun(values, radio=RadioSettings(loss=loss)).run_until(600)

@@ -28,10 +28,11 @@ _KNOWN_TERMS_COUNT = 4
 
 
 class PlannedFrame(NamedTuple):
-    """A beacon, its size, and each grant with the start of its answer."""
+    """A beacon, its size with and without grants, and each grant with the start of its answer."""
 
     beacon: Beacon
     size: int
+    header_size: float
     answers: list[tuple[Grant, int]]
 
 
@@ -137,7 +138,11 @@ class FrameBuilder:
             if size > self.max_beacon_size:
                 self._grants.pop()
             self._pack_grants(min(size, self.max_beacon_size))
-        return PlannedFrame(beacon, size, list(beacon.locate_answers(size, self._airtime)))
+        return self._create_frame(beacon, size)
+
+    def _create_frame(self, beacon: Beacon, size: int) -> PlannedFrame:
+        answers = list(beacon.locate_answers(size, self._airtime))
+        return PlannedFrame(beacon, size, self._header.bit_count / 8 + MAC_BYTES, answers)
 
     def _fill_seconds(self) -> PlannedFrame | None:
         """Return the frame with sizes that fill its seconds exactly, if its grants allow that."""
@@ -156,7 +161,7 @@ class FrameBuilder:
                 filled += resized
             beacon, assumed_size = self._build_beacon(filled), size
             if (size := get_beacon_size(beacon, self._rotation)) <= assumed_size:
-                return PlannedFrame(beacon, size, list(beacon.locate_answers(size, self._airtime)))
+                return self._create_frame(beacon, size)
         return None
 
     def _list_free_airtime(self, size: int) -> list[int]:

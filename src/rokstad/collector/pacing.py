@@ -5,7 +5,7 @@ import math
 from rokstad.collector import tuning
 from rokstad.collector.accounts import Lateness
 from rokstad.collector.frames import GRANT_BITS, PlannedFrame, get_max_beacon_size
-from rokstad.protocol.beacon import EMPTY_BEACON_BYTES, MAX_COPY_COUNT, SYNC_BEACON_BYTES
+from rokstad.protocol.beacon import MAX_COPY_COUNT, SYNC_BEACON_BYTES
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.schedule import (
     BEACON_PERIOD_SECONDS,
@@ -110,20 +110,19 @@ class Pacer:
         self.airtime_price += (price - self.airtime_price) * (0.5 if has_overflowed else 0.03)
 
     def has_steady_lag(self, second: int) -> bool:
-        """Return, once per block length, whether a lag below a block length drains too slowly."""
+        """Return, once per block length, whether a short lag has lasted and drains too slowly."""
         earlier_second, earlier_lag = self._earlier_lag
         if abs(second - earlier_second) < self._block_length:
             return False
         self._earlier_lag, lag = (second, self.lag_seconds), self.lag_seconds
-        length = self._block_length
-        return _STEADY_LAG_SHARE * earlier_lag < lag and length // 4 < lag < length
+        is_short = self._block_length // 4 < min(lag, earlier_lag) and lag < self._block_length
+        return is_short and lag > _STEADY_LAG_SHARE * earlier_lag
 
     def record_frame(self, frame: PlannedFrame) -> None:
-        """Learn the sizes of grants from a beacon that has nothing else."""
-        beacon, count = frame.beacon, len(frame.answers)
-        if count > 1 and not (beacon.is_sync or beacon.announcements):
+        """Learn the sizes of grants and of their answers."""
+        if (count := len(frame.answers)) > 1:
             granted_us = sum(self._airtime.get_cell(grant.size) for grant, _ in frame.answers)
-            grant_size = (frame.size - EMPTY_BEACON_BYTES) / count
+            grant_size = (frame.size - frame.header_size) / count
             self._grant_size += _FRAME_GAIN * (max(grant_size, 0.5) - self._grant_size)
             self._grant_us += _FRAME_GAIN * (granted_us / count - self._grant_us)
 

@@ -24,6 +24,7 @@ from rokstad.protocol.beacon import (
     RateCommand,
 )
 from rokstad.protocol.grants import Grant, GrantKind
+from rokstad.protocol.rates import INITIAL_RATE
 from rokstad.protocol.reports import NEVER_SAMPLED
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 
@@ -365,7 +366,9 @@ class RequestFinder:
         length, second = self.grid.block_length, self.second
         is_setup = command.limits is not None or row.sampled_until is not None
         need = Need.SETUP if is_setup else Need.COMMAND
-        needs_report = is_setup
+        # A cold start's reports would cost more airtime than its commands.
+        is_first = row.rate.active.version == INITIAL_RATE.version and row.sampled_until is None
+        needs_report = is_setup and not is_first
         ready_second = deadline = min(row.command_second, second)
         if not needs_report and command is row.sent_command:
             ready_second = deadline = row.command_second + _FRONTIER_BLOCKS * length

@@ -61,6 +61,8 @@ _COMMAND_ROOM_BYTES = 16
 _TRAILER_BYTES = 1
 # Beyond their share, weak sensors get airtime while the gateway has this share of its duty credit.
 _SPARE_CREDIT_SHARE = 0.4
+# Below this load, a lag drains by itself.
+_MIN_FULL_LOAD = 0.8
 # A retired sensor is called for as long as its flash may hold unacknowledged readings.
 _RETIREMENT_SECONDS = 72 * 3600
 # A stream report is granted this many times for a device that has asked to be identified.
@@ -405,8 +407,8 @@ class Scheduler:
         if pacer.lag_seconds > BEACON_PERIOD_SECONDS:
             self._overflow_second = second
         # One round of double blocks saves a packet per sensor, which drains a full link's lag.
-        is_full = tuning.USABLE_LOAD < self.estimate_load() <= tuning.MAX_LEASED_LOAD
-        if pacer.has_steady_lag(second) and is_full:
+        is_full = _MIN_FULL_LOAD < self.estimate_load() <= tuning.MAX_LEASED_LOAD
+        if pacer.has_steady_lag(second) and is_full and not self._sweep.is_active:
             self._sweep.grid_second = second + second_count
         self._update_sweep(frame)
         self._commit_frame(frame)
@@ -556,7 +558,7 @@ class Scheduler:
         self._sweep.follow_lag(
             self._second, self._pacer.lag_seconds, table.reachable_count, packet_seconds,
             self._get_newest_interval(), max(self._load.usual - header_share, 0) / success,
-            is_overloaded=self.estimate_load() > tuning.MAX_LEASED_LOAD,
+            self.estimate_load(),
         )  # fmt: skip
 
     def _get_newest_interval(self) -> float:
@@ -614,7 +616,8 @@ class Scheduler:
     def _accrue_credits(self, requests: Sequence[Request], second_count: int) -> None:
         """Calls and blocks behind the frontier get one equal share for each of their sensors."""
         shares = dict.fromkeys(Need, 0.0) | _SHARES | {Need.COMMAND: tuning.COMMAND_SHARE}
-        shares[Need.PROBE] = tuning.MIN_SHARE * (self._pacer.lag_seconds > BEACON_PERIOD_SECONDS)
+        is_full = self._pacer.lag_seconds > BEACON_PERIOD_SECONDS or not self.is_leasing
+        shares[Need.PROBE] = tuning.MIN_SHARE * is_full
         if self._pacer.lag_seconds >= self._grid.block_length:
             shares[Need.ADMISSION] = tuning.COMMAND_SHARE
         # Until the frontier overflows its frames, it leaves more than that.

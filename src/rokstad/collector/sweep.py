@@ -107,7 +107,7 @@ class Sweep:
 
     def follow_lag(
         self, second: int, lag_seconds: int, sensor_count: int, packet_seconds: float,
-        newest_interval: float, usual_cost: float, *, is_overloaded: bool,
+        newest_interval: float, usual_cost: float, load: float,
     ) -> None:  # fmt: skip
         """Start, adjust or end the rounds, given that the oldest waiting block has that lag.
 
@@ -115,14 +115,17 @@ class Sweep:
         `usual_cost` is the airtime per reading before the backlog, without that per packet.
         """
         head, length = second - lag_seconds, self._grid.block_length
-        if lag_seconds >= length and (not self.is_active or head < self._head - self._max_length):
+        # Rounds raise the ages, so a link with spare airtime drains a short lag without them.
+        min_lag = length // 2 if load > tuning.USABLE_LOAD else length
+        if lag_seconds >= min_lag and (not self.is_active or head < self._head - self._max_length):
             self._start_rounds(head)
             self._lasting_cost = usual_cost
             self._target_seconds = 0.6 * newest_interval + 0.4 * self._max_newest_age
         elif not self.is_active:
             return
         age = lag_seconds + self._reading_count / max(self._block_count, 1)
-        if age <= _FINAL_BLOCKS * length and lag_seconds < length / 4 and not is_overloaded:
+        is_current = age <= _FINAL_BLOCKS * length and lag_seconds < length / 4
+        if is_current and load <= tuning.MAX_LEASED_LOAD:
             self.is_active, self.grid_second = False, second + 1
             self.length, self.round_seconds = self._max_length, self._target_seconds
         else:
