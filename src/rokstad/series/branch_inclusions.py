@@ -119,7 +119,7 @@ def include_branch(
         changed = first if is_whole else added[0].start, MAX_SECOND
         if not (is_whole or report.has_start):
             # As for an abandoned backlog, one lost second stands for a prefix of unknown length.
-            second = report.first_sample - 1
+            second = min(report.first_sample, first) - 1
             prefix = (
                 Source(BEFORE_SERIES, MIN_SECOND, second),
                 Source(NO_SOURCE, second, second + 1),
