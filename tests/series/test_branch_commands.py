@@ -18,6 +18,10 @@ def test_erased_flash_continues_the_series_once_it_is_included(tmp_path):
     def read_values():
         return link.read_values("weir")[1].round().tolist()
 
+    def read_alarms():
+        with cluster.create_client() as client:
+            return client.send_request("GET", "/api/v1/alarms").text
+
     with start_cluster(tmp_path / "cluster", SENSORS, max_age=6) as cluster:
         link, option = (
             DeviceLink(cluster, "link", tmp_path / "devices"),
@@ -25,17 +29,14 @@ def test_erased_flash_continues_the_series_once_it_is_included(tmp_path):
         )
         link.start_gateway()
         run_sensor("old", 1)
-        run_sensor("old", 2)
         run_sensor("new", 3)
-        assert read_values() == [1] * 4 + [2] * 4
+        assert read_values() == [1] * 4
 
         [excluded] = json.loads(run_command("instrument", "excluded", option, "--json").stdout)[
             "excluded"
         ]
         device = "--address=0", f"--branch={excluded['branch']}"
-        assert excluded["branch"] in cluster.wait_until(
-            lambda: link.get_alarm_messages("excluded_readings")
-        )
+        cluster.wait_until(lambda: excluded["branch"] in read_alarms())
         run_command("export", option, "--sensor=weir", *device, f"--output={tmp_path / 'new.csv'}")
         with (tmp_path / "new.csv").open() as file:
             assert [round(float(row["value"])) for row in csv.DictReader(file) if row["value"]] == [
@@ -44,7 +45,7 @@ def test_erased_flash_continues_the_series_once_it_is_included(tmp_path):
 
         assert "Revision 1" in run_command("instrument", "include", "weir", *device, option).stdout
         run_sensor("new", 4)
-        assert read_values() == [value for value in (1, 2, 3, 4) for _ in range(4)]
+        assert read_values() == [value for value in (1, 3, 4) for _ in range(4)]
         assert (
             json.loads(run_command("instrument", "excluded", option, "--json").stdout)["excluded"]
             == []

@@ -17,7 +17,7 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.records import TimeErrorRange
 from rokstad.protocol.validity import find_invalid_values
-from rokstad.series.time_errors import clip_time_errors
+from rokstad.storage.time_errors import clip_time_errors
 
 # Symbols that exist only in delivery. With MISSING, they are consecutive in the order of STATES.
 UNDECODED = MISSING + 1
@@ -104,7 +104,7 @@ def build_interval_batch(runs: Sequence[Run], intervals: Intervals, grid: Grid) 
 def expand_time_errors(
     runs: Sequence[Run], ranges: Mapping[str, Sequence[TimeErrorRange]]
 ) -> IntArray | None:
-    """Return the `time_error` of each row, given disjoint `ranges` by sensor id, or None."""
+    """Return the `time_error` of each row, given sorted `ranges` by sensor id, or None."""
     if not ranges:
         return None
     time_errors = np.zeros(sum(run[2] for run in runs), np.int64)

@@ -40,6 +40,7 @@ from rokstad.series.seal_log import find_hidden_seconds
 from rokstad.series.stored import SpanPlan, StoredSeries
 from rokstad.series.view import SeriesView
 from rokstad.storage.summary import LATE_UPLOAD_KEY, get_sealed_generation
+from rokstad.storage.time_errors import clip_time_errors
 
 # Streams that keep up are served from each sensor's newest blocks, with no disk read.
 _CACHED_BLOCK_COUNT = 3
@@ -298,8 +299,8 @@ class LinkSource:
                 if position == LATEST and address in delta.waiting:
                     delta.blocks.append(Block(address, start, start, b""))  # Sets the position.
                 continue
-            if address in self._summary.time_errors:
-                delta.time_errors += self.get_series(address).list_time_errors(start, stop)
+            if (errors := self._summary.time_errors.get(address)) and start < errors[-1].end:
+                delta.time_errors += clip_time_errors(errors, start, stop)
             row_count += stop - start
             delta.has_more |= stop < end or address in poll.superseded
         delta.has_more |= bool(delta.completed)

@@ -4,8 +4,10 @@ A position advances only together with the batch that holds the readings before 
 of a batch resumes the stream with no gap or repeat.
 """
 
+from bisect import insort
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain, islice
+from operator import attrgetter
 
 import pyarrow as pa
 
@@ -88,7 +90,7 @@ class OrderedStream:
         for link, delta in deltas.items():
             for each in delta.time_errors:
                 sensor_id = self.catalog.links[link][each.stream_id].sensor_id
-                ranges.setdefault(sensor_id, []).append(each)
+                insort(ranges.setdefault(sensor_id, []), each, key=attrgetter("start"))
         if options.schema is PACKED_SCHEMA:
             return pack_blocks(runs, payloads, ranges)
         time_errors = expand_time_errors(runs, ranges)

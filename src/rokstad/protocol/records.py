@@ -62,7 +62,7 @@ class Branch(_Record, frozen=True, tag=10):
         return get_address(self.stream_id)
 
 
-class TimeErrorRange(_Record, frozen=True, tag=11, order=True):
+class TimeErrorRange(_Record, frozen=True, tag=11):
     """Seconds with a `time_error` above 0. Merged by union; the greatest error of a second wins.
 
     It is in the same write as the records that it describes.

@@ -23,10 +23,10 @@ from rokstad.series.register import (
     has_ended,
     has_unsealed_gaps,
 )
-from rokstad.series.time_errors import clip_time_errors, separate_time_errors
 from rokstad.series.view import SeriesView, Source, clip_sources
 from rokstad.storage.coverage import Coverage, clip_ranges
 from rokstad.storage.summary import LATE_UPLOAD_KEY, get_horizon
+from rokstad.storage.time_errors import clip_time_errors
 
 _PLAIN_VIEW = SeriesView((), LinkSummary())
 
@@ -212,8 +212,7 @@ class StoredSeries:
 
     def list_time_errors(self, start: int, end: int) -> list[TimeErrorRange]:
         """Return the disjoint parts of `[start, end)` whose timestamps are uncertain."""
-        ranges = self._time_errors
-        return separate_time_errors(clip_time_errors(ranges, start, end)) if ranges else []
+        return clip_time_errors(self._time_errors, start, end) if self._time_errors else []
 
     def list_unsealed_gaps(self, start: int, end: int) -> list[Range]:
         """Return the seconds of `[start, end)` for which an absent replica may have a block."""

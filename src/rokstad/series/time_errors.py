@@ -3,23 +3,23 @@
 import math
 from collections.abc import Iterable, Mapping, Sequence
 
-from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.records import Block, Branch, Envelope, NewestReading, Record, TimeErrorRange
 from rokstad.protocol.streams import MIN_BRANCH_ID, NO_PARENT, UNKNOWN_TIME_ERROR
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND
+from rokstad.storage.time_errors import clip_time_errors
 
 
 def list_time_errors(branch: Branch) -> list[TimeErrorRange]:
     """Return the uncertain seconds of the streams of `branch`. The last stream has no end."""
     ranges, end = [], MAX_SECOND
     for stream in reversed(branch.streams):
-        if stream.time_error:
+        if stream.time_error and stream.start < end:
             ranges.append(TimeErrorRange(branch.stream_id, stream.start, end, stream.time_error))
         end = stream.start
     # A fork inherits seconds of streams that its parent's branch may no longer list.
     if branch.stream_id >= MIN_BRANCH_ID and branch.streams[0].parent_id != NO_PARENT:
         ranges.append(TimeErrorRange(branch.stream_id, MIN_SECOND, end, UNKNOWN_TIME_ERROR))
-    return ranges
+    return ranges[::-1]
 
 
 def find_time_errors(
@@ -34,27 +34,6 @@ def find_time_errors(
             time_errors.get(record.stream_id, ()), record.start, record.end
         )
     ]
-
-
-def clip_time_errors(
-    ranges: Iterable[TimeErrorRange], start: int, end: int
-) -> list[TimeErrorRange]:
-    """Return the parts of `ranges` within `[start, end)`."""
-    return [
-        TimeErrorRange(each.stream_id, max(each.start, start), min(each.end, end), each.time_error)
-        for each in ranges
-        if each.start < end and start < each.end
-    ]
-
-
-def separate_time_errors(ranges: Iterable[TimeErrorRange]) -> list[TimeErrorRange]:
-    """Return disjoint ranges with the greatest error of each second of one series."""
-    separated, assigned = [], list[Range]()
-    for each in sorted(ranges, key=lambda each: -each.time_error):
-        gaps = find_gaps(assigned, each.start, each.end)
-        separated += [TimeErrorRange(each.stream_id, *gap, each.time_error) for gap in gaps]
-        add_range(assigned, each.start, each.end)
-    return separated
 
 
 def convert_time_error(time_error: int) -> float:

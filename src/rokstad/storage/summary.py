@@ -40,6 +40,7 @@ from rokstad.storage.envelopes import (
     remove_obsolete_envelopes,
 )
 from rokstad.storage.range_list import remove_seconds_before
+from rokstad.storage.time_errors import add_time_error, clip_time_errors
 
 HORIZON_KEY = "retention/horizon/1"
 # The generation of the configuration from which the link's newest seal was computed, as a
@@ -109,7 +110,9 @@ def merge_records(summary: LinkSummary, records: Iterable[Record]) -> None:
             if branch is None or record.revision > branch.revision:
                 summary.branches[record.stream_id] = record
         elif isinstance(record, TimeErrorRange):
-            _merge_time_error(summary, record, horizon)
+            for part in clip_time_errors([record], horizon, MAX_SECOND):
+                errors = summary.time_errors.get(part.stream_id, ())
+                summary.time_errors[part.stream_id] = add_time_error(errors, part)
         elif isinstance(record, RateRecord):
             rate = summary.rates.get(record.address)
             if rate is None or record.revision > rate.revision:
@@ -212,20 +215,6 @@ def _merge_ranges(coverage: Coverage, added: Coverage, horizon: int) -> None:
                 coverage[address] = unexpired.copy()
 
 
-def _merge_time_error(summary: LinkSummary, record: TimeErrorRange, horizon: int) -> None:
-    start, end = max(record.start, horizon), record.end
-    if start >= end:
-        return
-    others = []
-    for each in summary.time_errors.get(record.stream_id, ()):
-        if each.time_error == record.time_error and each.start <= end and start <= each.end:
-            start, end = min(start, each.start), max(end, each.end)
-        else:
-            others.append(each)
-    merged = replace(record, start=start, end=end)
-    summary.time_errors[record.stream_id] = tuple(sorted([*others, merged]))
-
-
 def _merge_state(summary: LinkSummary, record: StateRecord) -> None:
     current = summary.states.get(record.key)
     if current is not None and _rank_state(record) <= _rank_state(current):
@@ -254,13 +243,9 @@ def _expire_seconds(summary: LinkSummary, horizon: int) -> None:
         summary.series_starts[address] = max(start, horizon)
     summary.newest = {key: each for key, each in summary.newest.items() if each.second >= horizon}
     summary.time_errors = {
-        key: tuple(sorted(unexpired))
+        key: tuple(unexpired)
         for key, ranges in summary.time_errors.items()
-        if (
-            unexpired := [
-                replace(r, start=max(r.start, horizon)) for r in ranges if r.end > horizon
-            ]
-        )
+        if (unexpired := clip_time_errors(ranges, horizon, MAX_SECOND))
     }
     summary.chunks = {
         key: each for key, each in summary.chunks.items() if not each.is_expired(horizon)
