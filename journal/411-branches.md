@@ -51,4 +51,3 @@ So a link on which most sensors follow a second flash should get `replace-sensor
 ## The simulation
 `register_run.py` now restarts devices, gives them new or copied flashes with other values, includes branches, and restores the whole cluster. Runs with copies have no disk losses, because of the first case above. It restores by replacing the disks, without `rokstad restore`, and has no edge, alarm or time error.
 
-SIMULATION
