@@ -34,8 +34,8 @@ from benchmarks.fleet.workload import Workload
 from tests.support.receivers import WebhookServer, start_webhook_server
 
 _FLEET_STREAM_COUNT, _QUERY_CONSUMER_COUNT = 3, 24
-# The processes for the streams of one link, and those for the queries.
-_LINK_CONSUMER_PROCESS_COUNT = 3
+# The most consumers of one link in a process, which checks their readings under one GIL.
+_STREAMS_PER_PROCESS, _QUERY_CONSUMERS_PER_PROCESS = 25, 8
 # The seconds, from an event's start, in which a crossing counts as affected by its owner's loss.
 _FAILOVER_PERIOD = range(-5, 30)
 
@@ -63,9 +63,12 @@ def plan_consumers(
         else:
             link_consumers.append(partial(consumers.repeat_queries, link=link, seed=index))
     # A query that shared its process with streams would also measure their hold on the GIL.
-    step = _LINK_CONSUMER_PROCESS_COUNT
-    parts = link_consumers[:link_stream_count], link_consumers[link_stream_count:]
-    link_groups = [part[offset::step] for part in parts for offset in range(step)]
+    streams, queries = link_consumers[:link_stream_count], link_consumers[link_stream_count:]
+    link_groups = [
+        part[offset : offset + size]
+        for part, size in ((streams, _STREAMS_PER_PROCESS), (queries, _QUERY_CONSUMERS_PER_PROCESS))
+        for offset in range(0, len(part), size)
+    ]
     return [[consumers.follow_stream]] * _FLEET_STREAM_COUNT + link_groups
 
 
