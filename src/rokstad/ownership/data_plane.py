@@ -16,7 +16,7 @@ from rokstad.ownership.runtime import NodeRuntime, ShardContext
 from rokstad.ownership.shard import Shard
 from rokstad.ownership.side_information import SideInformation
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.link import RadioBudget
+from rokstad.protocol.link import LinkConfig, RadioBudget
 from rokstad.protocol.records import UNVERIFIED_RATES_KEY, StateRecord
 from rokstad.replication import messages
 from rokstad.replication.disk import DiskOperation, WriteOperation
@@ -53,7 +53,9 @@ class DataPlane:
         # The links whose timers run at every step, as an ordered set.
         self._active_links: dict[str, None] = {}
         self._idle_timer = RetryTimer(runtime.clock, _IDLE_INTERVAL_SECONDS)
-        self._placements = configuration.placements
+        self._configuration, self._placements = configuration, configuration.placements
+        # Of the owned links, from `_configuration`. An election then expands no other inventory.
+        self._link_configs: dict[str, LinkConfig] = {}
         self._cluster_incarnation = configuration.incarnation
         # The configured identities of the links whose stored addresses denote other installations.
         self._conflicts: IdentityMap = {}
@@ -111,7 +113,9 @@ class DataPlane:
         known_links = self._placements if was_recovered else configuration.placements
         runtime.configuration_freshness = freshness
         runtime.nodes, runtime.abandoned_nodes = configuration.nodes, configuration.abandoned_nodes
-        self._placements = configuration.placements
+        previous_configs = self._link_configs if configuration is self._configuration else {}
+        self._configuration, self._placements = configuration, configuration.placements
+        self._link_configs = {}
         self._side_information.apply_configuration(configuration, dict(owners))
         self._shedder.set_owners(owners)
         # The data of a link that is not configured stays on disk: the configuration may be old.
@@ -141,7 +145,10 @@ class DataPlane:
             context.may_join = _may_join(configuration, runtime.name, link)
             config = None
             if owners.get(link) == runtime.name and runtime.name in replica_set.nodes:
-                config = configuration.build_link_config(link, self._radio_key, RadioBudget())
+                config = previous_configs.get(link) or configuration.build_link_config(
+                    link, self._radio_key, RadioBudget()
+                )
+                self._link_configs[link] = config
             self._shards[link].assign_roles(replica_set, config)
             self._wake_shard(link, self._shards[link])
 

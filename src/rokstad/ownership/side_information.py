@@ -67,7 +67,7 @@ class SideInformation:
 
     def apply_configuration(self, configuration: Configuration, owners: Mapping[str, str]) -> None:
         previous, self._configuration, self._owners = self._configuration, configuration, owners
-        if previous.links != configuration.links:
+        if previous.links is not configuration.links and previous.links != configuration.links:
             self._neighbourhoods = plan_neighbourhoods(configuration.links)
         self._remote_owners = {}
         for links in self._neighbourhoods:

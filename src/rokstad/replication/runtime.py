@@ -92,6 +92,7 @@ class LinkContext:
     may_join: bool = False
     # Whether the link was created while this node ran, and its first recovery is in progress.
     is_new_link: bool = False
+    _identities: Identities | None = field(default=None, init=False)
     _identities_hash: int = field(default=0, init=False)
 
     @property
@@ -102,8 +103,12 @@ class LinkContext:
     def set_identities(self, identities: Identities) -> None:
         """Set the installations that the addresses in later messages and writes denote."""
         self.runtime.disk.identities[self.link] = identities
-        digest = hashlib.blake2s(msgspec.msgpack.encode(identities), digest_size=8).digest()
-        self._identities_hash = int.from_bytes(digest, signed=True)
+        if identities is not self._identities:
+            digest = hashlib.blake2s(msgspec.msgpack.encode(identities), digest_size=8).digest()
+            self._identities, self._identities_hash = (
+                identities,
+                int.from_bytes(digest, signed=True),
+            )
 
     def get_local_summary(self) -> PackedSummary:
         """Return the summary of what is synced on this node's disk."""
