@@ -34,6 +34,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     parser.add_argument("history", type=Path, help="the output of benchmarks.history.archive")
     parser.add_argument("scenario", type=Path, help="of the live link, which runs at speed 10")
     parser.add_argument("--nodes", type=int, default=5)
+    parser.add_argument("--replicas", type=int)
     parser.add_argument("--links", type=int, default=10)
     return parser
 
@@ -58,6 +59,7 @@ class DeepCluster:
             sensors,
             base_port=reserve_base_port(options.nodes + 1),
             node_count=options.nodes,
+            replica_count=options.replicas,
         ).placements
         for name in processes.list_nodes():
             self._install_links(
@@ -66,6 +68,12 @@ class DeepCluster:
 
     def get_store_directory(self, name: str) -> Path:
         return self.processes.get_data_directory(name) / "store"
+
+    def has_whole_history(self, name: str) -> bool:
+        """Return whether the node has as many segments of each of its links as the history."""
+        count = len([*self.history.directory.glob("segments/*.index")])
+        directories = self.get_store_directory(name).glob("archive/old-*")
+        return all(len([*each.glob("*.index")]) >= count for each in directories)
 
     def start_gateway(self) -> None:
         """Return once the live link has had its first tick committed."""

@@ -42,6 +42,18 @@ def decrypt_secrets(configuration: Configuration, radio_key: bytes) -> tuple[Con
     return replace(configuration, documents=documents | originals), True
 
 
+def create_key_check(radio_key: bytes) -> bytes:
+    """Return a token that reveals nothing, and that only the newest of `radio_key` accepts."""
+    return _create_cipher(radio_key).encrypt(b"")
+
+
+def matches_key_check(token: bytes, radio_key: bytes) -> bool:
+    try:
+        return bool(radio_key) and not _create_cipher(radio_key).decrypt(token)
+    except InvalidToken:
+        return False
+
+
 def lacks_secrets(configuration: Configuration, backup: Configuration, radio_key: bytes) -> bool:
     """Return whether a restore has omitted credentials of `backup` that were not set again."""
     if (

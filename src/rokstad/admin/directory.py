@@ -8,7 +8,7 @@ import re
 import secrets
 import time
 import tomllib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import datetime
 from pathlib import Path
 
@@ -268,7 +268,11 @@ class ClusterDirectory:
     def add_radio_key(self, nodes: Sequence[NodeInfo]) -> None:
         """Append a radio key. Links keep their keys until each is rotated."""
         content = f"{self._radio_key_path.read_text()}\n{secrets.token_hex(MASTER_KEY_BYTES)}"
-        for name in (settings.SENSOR_DIRECTORY, *(node.name for node in nodes)):
+        self.write_radio_key(content, [node.name for node in nodes])
+
+    def write_radio_key(self, content: str, names: Iterable[str]) -> None:
+        """Replace the administrator's key file, and those of the nodes of `names`."""
+        for name in (settings.SENSOR_DIRECTORY, *names):
             write_private_file(self.path / name / settings.RADIO_KEY_FILE, content.encode())
 
     @property

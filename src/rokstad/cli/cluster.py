@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from rokstad.cli import (
+    cluster_backup,
     cluster_keys,
     cluster_nodes,
     cluster_sensors,
@@ -103,6 +104,9 @@ cluster_app.command("drain-node")(cluster_nodes.drain_node)
 cluster_app.command("remove-node")(cluster_nodes.remove_node)
 cluster_app.command("remove-zone")(cluster_nodes.remove_zone)
 cluster_app.command("replace-node")(cluster_nodes.replace_node)
+cluster_app.command("backup")(cluster_backup.back_up_cluster)
+cluster_app.command("verify-backup")(cluster_backup.verify_backup)
+cluster_app.command("restore")(cluster_backup.restore_cluster)
 cluster_app.command("recover")(recovery.recover_cluster)
 cluster_app.command("add-sensors")(cluster_sensors.add_sensors)
 cluster_app.command("replace-sensors")(cluster_sensors.replace_sensors)

@@ -8,6 +8,7 @@ Component = Literal[
     "disk_integrity",
     "archive",
     "replicas",
+    "restore",
     "collectors",
     "load",
     "configuration",

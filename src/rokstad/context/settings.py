@@ -52,7 +52,11 @@ def load_settings(directory: Path) -> NodeSettings:
 
 def read_radio_key(directory: Path) -> bytes:
     """Return the concatenated keys, oldest first, from which those of the links are derived."""
-    path = directory / RADIO_KEY_FILE
+    return read_key_file(directory / RADIO_KEY_FILE)
+
+
+def read_key_file(path: Path) -> bytes:
+    """Like `read_radio_key`, given the file."""
     try:
         return bytes.fromhex(path.read_text())
     except (OSError, ValueError) as error:

@@ -14,6 +14,7 @@ from rokstad.context.node_context import NodeContext, Service
 from rokstad.context.settings import NodeSettings
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.net.transport import NodeRemovedError
+from rokstad.node.backup_service import BackupService
 from rokstad.node.control.plane import ControlPlane
 from rokstad.node.etcd.binary import find_etcd
 from rokstad.node.installations import abandon_backlogs
@@ -56,6 +57,7 @@ def create_services(context: NodeContext, launcher: WorkerLauncher) -> list[Serv
         RecoveryService(context, delivery.served),
         SealService(context, data_plane, delivery.served),
         MaintenanceService(context, data_plane),
+        BackupService(context, data_plane),
         *monitoring,
         ApiService(context, delivery, routers, abandon_backlogs),
     ]

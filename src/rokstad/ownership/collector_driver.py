@@ -16,7 +16,7 @@ from rokstad.ownership.remote_predictor import RemotePredictor
 from rokstad.ownership.runtime import ShardContext
 from rokstad.ownership.side_information import SideInformation
 from rokstad.protocol.link import LinkConfig
-from rokstad.protocol.ranges import add_range
+from rokstad.protocol.ranges import add_range, add_ranges, subtract_ranges
 from rokstad.protocol.records import LinkSummary, LostRange, Record, StateRecord, Stream
 from rokstad.replication import messages
 from rokstad.replication.coverage import (
@@ -72,6 +72,7 @@ class CollectorDriver:
         self._overwritten: Coverage = {}
         # The retention horizon that the collector has been told.
         self._horizon = MIN_SECOND
+        self._assumed_history: Coverage | None = None
         # The view by which the collector's ids are converted. It can be that of an earlier epoch.
         self._view = SeriesView((), LinkSummary())
         # The streams that the collector has reported, and that no epoch has given a branch yet.
@@ -174,6 +175,9 @@ class CollectorDriver:
         collector.confirm_coverage(self._view.swap_coverage(covered))
         self._declare_losses(collector)
         self._repairing = find_missing_coverage(self._durable, self._repairing)
+        # Its successor requests the seconds that the backup could not supply.
+        pending = self._publisher.restore.get_pending_history()
+        self._is_outdated |= pending not in (None, self._assumed_history)
         # Its successor has the whole rate table.
         self._is_outdated |= (
             self._reconciler.has_complete_metadata and not self._is_rate_table_complete
@@ -198,6 +202,11 @@ class CollectorDriver:
         self._is_rate_table_complete = self._reconciler.has_complete_metadata
         # A collector requests neither covered nor lost seconds.
         covered, lost = collapse_history(self._durable.covered, self._durable.lost)
+        # Nor those that are on their way from a backup.
+        self._assumed_history = self._publisher.restore.get_pending_history()
+        for key, ranges in (self._assumed_history or {}).items():
+            covered[key] = list(covered.get(key, ()))
+            add_ranges(covered[key], subtract_ranges(ranges, lost.get(key, ())))
         summary = replace(self._durable, covered=covered, lost=lost, chunks={}, time_errors={})
         self._save_inherited_generation(session)
         request = worker_messages.CreateCollector(

@@ -78,6 +78,10 @@ class DataPlane:
             for link in self._conflicts
         }
 
+    def get_replica_state(self, link: str) -> str | None:
+        """Return the `ReplicaStatus.state` of `link`, unless this node cannot use its records."""
+        return self._shards[link].get_status().state if link in self._shards else None
+
     def describe_repair(self, missing_readings: int) -> str | None:
         """See `RepairRate.describe_progress`."""
         return self._transfers.rate.describe_progress(missing_readings, self._runtime.clock.now)

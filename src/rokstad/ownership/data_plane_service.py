@@ -21,6 +21,7 @@ from rokstad.ownership.load_monitor import LoadMonitor
 from rokstad.ownership.owner import REQUEST_TIMEOUT_SECONDS, Owner
 from rokstad.ownership.ownership_transfers import PREPARE_OWNERSHIP
 from rokstad.ownership.replica_changes import ChangeCommitter
+from rokstad.ownership.restore_progress import RestoreProgress
 from rokstad.ownership.rounds import RoundScheduler
 from rokstad.ownership.runtime import NodeRuntime
 from rokstad.ownership.worker_processes import (
@@ -64,6 +65,7 @@ class DataPlaneService:
         self.load = LoadMonitor(self.workers.get_delay)
         context.health_checks["load"] = self.load.check_load
         self._plane = DataPlane(runtime, context.configuration, context.radio_key)
+        self.get_replica_state = self._plane.get_replica_state
         self.describe_repair = self._plane.describe_repair
         self.counters = runtime.counters
         self.drained_seconds = runtime.drained_seconds
@@ -107,6 +109,14 @@ class DataPlaneService:
         """Return whether each replica that has recently answered the local owner had recovered."""
         owner = self._plane.get_owner(link)
         return owner.writer.get_reachable_replicas() if owner else {}
+
+    def get_restore_progress(self, link: str) -> RestoreProgress:
+        return self._get_owner(link).publisher.restore
+
+    def compare_replicas(self, link: str) -> None:
+        """See `Owner.compare_replicas`."""
+        self._get_owner(link).compare_replicas()
+        self._rounds.request_round()
 
     async def write_state(
         self, link: str, key: str, value: bytes, *, may_wait: bool = False

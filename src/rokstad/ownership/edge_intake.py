@@ -198,7 +198,8 @@ class EdgeIntake:
         # Only with a read quorum does the summary have every reading that must not be replaced.
         owned = self._node.owned_links.get(link)
         is_busy = self._pending_counts[link] > _MAX_PENDING_UPLOADS
-        if owned is None or not owned.has_read_quorum or is_busy:
+        start = min((block.start for block in upload.chunk.list_blocks()), default=MAX_SECOND)
+        if owned is None or not owned.is_complete_from(start) or is_busy:
             return send_result(False)
         try:
             validate_chunk(chunk := upload.chunk)

@@ -5,12 +5,14 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from rokstad.configuration.replica_set import ChangeReady
+from rokstad.errors import UnavailableError
 from rokstad.ownership.gateway_selection import GatewaySelector
 from rokstad.ownership.remote_collector import RemoteCollector
 from rokstad.ownership.worker_messages import Failure
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch, Limits
 from rokstad.protocol.records import LinkSummary, Record
+from rokstad.protocol.seconds import format_time
 from rokstad.replication.progress import RepairBacklog
 from rokstad.series.branches import BranchRecorder
 from rokstad.series.view import SeriesView
@@ -32,6 +34,8 @@ class OwnedLink:
     # Whether a recovered majority confirms that `summary` has all that earlier owners
     # acknowledged. Otherwise a range that it does not cover may exist elsewhere.
     has_read_quorum: bool = False
+    # While a backup's history is being restored, that holds only from this second on.
+    restored_from: int | None = None
     # Link time and the collector are None until the gateway's first tick.
     second: int | None = None
     collector: RemoteCollector | None = None
@@ -49,6 +53,18 @@ class OwnedLink:
     def __post_init__(self) -> None:
         self.view = SeriesView(self.sensors, self.summary)
         self.branches = BranchRecorder(self.view)
+
+    def is_complete_from(self, second: int) -> bool:
+        """Like `has_read_quorum`, for the seconds from `second` on."""
+        return self.has_read_quorum if self.restored_from is None else second >= self.restored_from
+
+    def require_restored(self, second: int) -> None:
+        """Raise `UnavailableError` if a restore has yet to bring back history from `second` on."""
+        if self.restored_from is not None and second < self.restored_from:
+            raise UnavailableError(
+                f"the history of link {self.link!r} before {format_time(self.restored_from)} is "
+                "still being restored; retry later, or use that as start"
+            )
 
     def set_limits(self, limits: Sequence[Limits]) -> None:
         """Pass changed `limits` to the collector, or keep them until there is one."""

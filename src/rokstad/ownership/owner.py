@@ -98,6 +98,10 @@ class Owner:
             )
         )
 
+    def compare_replicas(self) -> None:
+        """Find the records that a replica has got from elsewhere, and have the others copy them."""
+        self._reconciler.request_reports()
+
     def receive_vote(self, node: str, vote: messages.Vote) -> None:
         round_number = self.writer.round_number
         self.writer.receive_vote(node, vote)

@@ -13,6 +13,7 @@ from rokstad.ownership.events import (
     SensorsEdited,
 )
 from rokstad.ownership.remote_collector import RemoteCollector
+from rokstad.ownership.restore_progress import RestoreProgress
 from rokstad.ownership.runtime import ShardContext
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.rates import Epoch
@@ -65,17 +66,15 @@ class Publisher:
         )
         self.view = self.owned.view = SeriesView(sensors, self.durable)
         self.is_started = False
+        # Like `OwnedLink.has_read_quorum`, but also while a backup's history is being restored.
+        self.has_read_quorum = False
+        self.restore = RestoreProgress(self.durable)
         # Whether the local replica lacks durable blocks that only repair can supply.
         self.is_behind = False
         # Those blocks, and the published chunks that it lacks.
         self._withheld = LinkSummary()
         # What was committed before the first merge, which the view needs.
         self._early_records: list[Record] = []
-
-    @property
-    def has_read_quorum(self) -> bool:
-        """See `OwnedLink.has_read_quorum`."""
-        return self.owned.has_read_quorum
 
     def is_published(self, sequence: int) -> bool:
         """Return whether no committed write up to `sequence` waits for the local replica."""
@@ -98,9 +97,11 @@ class Publisher:
 
     def set_read_quorum(self, has_read_quorum: bool) -> None:
         """Record whether a recovered quorum confirms `durable`."""
-        has_read_quorum = has_read_quorum and not self.is_behind
-        if has_read_quorum != self.owned.has_read_quorum:
-            self.owned.has_read_quorum = has_read_quorum
+        self.has_read_quorum = has_read_quorum and not self.is_behind
+        restored_from = self.restore.get_incomplete_end() if self.has_read_quorum else None
+        state, owned = (self.has_read_quorum and restored_from is None, restored_from), self.owned
+        if state != (owned.has_read_quorum, owned.restored_from):
+            owned.has_read_quorum, owned.restored_from = state
             self._emit_records([])
 
     def set_sensors(self, sensors: Sequence[SensorInfo]) -> None:
@@ -141,6 +142,7 @@ class Publisher:
     def publish_merge(self, *, stored: LinkSummary, unverified: LinkSummary) -> None:
         """Publish durable records. The blocks of `unverified` wait for the local store."""
         self.view.refresh()
+        self.restore.note_merge()
         merge_coverage(self._withheld, unverified.covered)
         merge_chunks(self._withheld, unverified.chunks.values())
         parts = [
@@ -167,7 +169,8 @@ class Publisher:
         self._context.runtime.events.append(OwnershipStarted(self._context.link, self.owned))
 
     def end_ownership(self) -> None:
-        self.owned.has_read_quorum = False
+        self.has_read_quorum = self.owned.has_read_quorum = False
+        self.owned.restored_from = None
         self._context.runtime.events.append(OwnershipEnded(self._context.link))
 
     def _publish_arrivals(self) -> bool:
@@ -183,7 +186,7 @@ class Publisher:
             chunks = local.find_missing_chunks(withheld.chunks.values())
             withheld.chunks = {each.key: each for each in chunks if not each.is_expired(horizon)}
         self.is_behind = bool(withheld.covered or withheld.chunks)
-        self.set_read_quorum(self.owned.has_read_quorum)
+        self.set_read_quorum(self.has_read_quorum)
         return bool(arrived)
 
     def _publish_records(self, records: list[Record]) -> None:

@@ -59,7 +59,7 @@ def list_pieces(index: SegmentIndex) -> list[Piece]:
     ]
 
 
-def verify_piece(index: SegmentIndex, piece: Piece, data: bytes) -> None:
+def verify_piece(index: SegmentIndex, piece: Piece, data: bytes | memoryview) -> None:
     """Raise `DamagedDataError` unless `data` is that of `piece`."""
     checksums, view = index.checksums[piece.suffix], memoryview(data)
     extents = {
@@ -68,12 +68,14 @@ def verify_piece(index: SegmentIndex, piece: Piece, data: bytes) -> None:
     }
     is_complete = len(data) == min(PIECE_BYTES, checksums.size - piece.offset)
     if not (is_complete and verify_extents(checksums, extents)):
-        raise DamagedDataError(f"checksum mismatch in the copy of {piece}")
+        raise DamagedDataError(
+            f"{piece.name}{piece.suffix}: checksum mismatch from {piece.offset} on"
+        )
 
 
-def decode_offer(offer: bytes) -> SegmentIndex:
-    """Return an index of `offer_segments`, or raise `DamagedDataError`."""
-    return decode_document(offer, "an offered index", ARCHIVE_VERSION, SegmentIndex)
+def decode_offer(offer: bytes, origin: str = "an offered index") -> SegmentIndex:
+    """Return an index of `encode_offer`, or raise `DamagedDataError`."""
+    return decode_document(offer, origin, ARCHIVE_VERSION, SegmentIndex)
 
 
 def offer_segments(store: Store, link: str, period: Range, held: RangeTable) -> list[bytes]:
@@ -93,11 +95,19 @@ def offer_segments(store: Store, link: str, period: Range, held: RangeTable) -> 
     for segment in sorted(selected, key=attrgetter("end"), reverse=True):
         if sum(map(len, offers)) > _MAX_OFFER_BYTES:
             break
+        offers += filter(None, [encode_offer(store, link, segment.name)])
+    return offers
+
+
+def encode_offer(store: Store, link: str, name: str) -> bytes:
+    """Return the index of a segment, or nothing if it is gone. Damage is recorded, then raised."""
+    catalog = store.archive.find_catalog(link)
+    if catalog and (segment := catalog.segments.get(name)):
         with store.handle_damage(link), store.archive.detect_damage(catalog, segment):
             index = store.archive.open_reader(catalog, segment).index
             entry = replace(index.segment, verified_at=segment.verified_at)
-            offers.append(encode_document(ARCHIVE_VERSION, replace(index, segment=entry)))
-    return offers
+            return encode_document(ARCHIVE_VERSION, replace(index, segment=entry))
+    return b""
 
 
 def read_piece(store: Store, link: str, piece: Piece, *, verifies: bool) -> bytes:
@@ -150,7 +160,7 @@ class IncomingSegment:
         self._directory = Path(tempfile.mkdtemp(dir=store.directory / STAGING_DIRECTORY))
         self._path_prefix = str(self._directory / self._name)
 
-    def write_piece(self, piece: Piece, data: bytes) -> bool:
+    def write_piece(self, piece: Piece, data: bytes | memoryview) -> bool:
         """Write `data`, unless it fails its checksums. Return whether it was written."""
         try:
             verify_piece(self.index, piece, data)

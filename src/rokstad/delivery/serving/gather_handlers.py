@@ -162,7 +162,8 @@ class GatherHandlers:
                 owned = await self._data_plane.confirm_ownership(link)
         except (TimeoutError, UnavailableError):
             return None
-        return served if owned is served.owned else None
+        owned.require_restored(request.start)
+        return served if owned is served.owned and owned.is_complete_from(request.start) else None
 
     async def _read_latest(
         self, served: ServedLink, addresses: list[int]

@@ -125,4 +125,6 @@ class ReadHandlers:
             raise UnavailableError("its elected owner has no majority of replicas")
         if not served.source.may_serve_rows(self._context.configuration):
             raise UnavailableError("its owner lacks the latest change of its devices")
-        return served.source.plan_spans(request, has_read_quorum=served.owned.has_read_quorum)
+        start = min((span[1] for span in request.spans), default=0)
+        is_complete = served.owned.is_complete_from(start)
+        return served.source.plan_spans(request, has_read_quorum=is_complete)
