@@ -24,7 +24,7 @@ def test_faults_give_intervals_that_contain_true_time(seed):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_several_jumps_in_one_outage_misdate_no_sample(seed):
+def test_several_long_jumps_in_one_outage_misdate_no_sample(seed):
     run_bad_day(machine := draw_machine(seed), has_single_jumps=False)
     assert machine.check_samples().max() >= 0
 
@@ -94,13 +94,21 @@ def test_jump_that_fits_one_gap_keeps_all_samples_exact(jump_seconds):
     assert np.delete(machine.check_samples(), 30).tolist() == [0] * 45
 
 
-@pytest.mark.parametrize(("fault", "expected"), [("pause_machine", 2), ("jump_clock", 0)])
-def test_small_fault_before_a_start_in_a_long_outage_is_not_taken_for_drift(fault, expected):
+@pytest.mark.parametrize("fault", ["pause_machine", "jump_clock"])
+def test_small_fault_before_a_start_in_a_long_outage_is_not_taken_for_drift(fault):
     machine = measure_drift(0)
     getattr(machine, fault)(3)
     machine.restart_process(5)
     machine.run_outage(4 * HOUR)
-    assert set(machine.check_samples()[-4 * HOUR : -6]) == {expected}
+    assert set(machine.check_samples()[-4 * HOUR : -6]) == {2}
+
+
+def test_jump_that_skips_no_sample_is_not_placed_in_a_later_gap():
+    machine = start_outage()
+    machine.jump_clock(1.03)
+    machine.run_outage(10)
+    machine.stall_process(100)
+    assert machine.check_samples()[35] == 1
 
 
 @pytest.mark.parametrize("step_seconds", [-10, 3, 700])

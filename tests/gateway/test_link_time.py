@@ -315,6 +315,16 @@ def test_power_cut_without_a_reference_gives_an_unknown_time_that_is_not_late(
     site.check_votes()
 
 
+def test_only_node_ends_an_unknown_time_although_the_gateway_clock_stays_slow():
+    site = start_site(1, has_edge=True)
+    site.cut_backhaul()
+    site.reboot_machine("gateway", -DAY, downtime_seconds=600)
+    site.reboot_machine(EDGE, -DAY)
+    site.check_votes(-600, UNKNOWN)
+    site.cut_backhaul(is_reachable=True)
+    site.check_votes()
+
+
 @pytest.mark.parametrize(("error_seconds", "expected"), [(0, (0, 0)), (-DAY, (0, 0)), (9, (0, 9))])
 def test_power_cut_with_a_reference_gives_its_time(error_seconds, expected):
     site = start_outage(has_reference=True)

@@ -26,10 +26,11 @@ static int list_earlier_spans(const ClockMark *mark, Offset residual, Span last,
     }
     middle.error_us += drift_us;
 
-    /* What the timeline has gained beyond any drift is a jump, and a jump leaves a gap. */
+    /* What the timeline has gained beyond any drift is a jump, and a long one leaves a gap. */
     int64_t gain_us = -residual.high_us - compute_max_drift(elapsed_us);
     int64_t gaps_us = (mark->gap_seconds + mark->other_gap_seconds) * MICROSECONDS;
-    if (!is_measured(mark) && gain_us < MICROSECONDS) {
+    bool has_jump = gain_us > JUMP_MARGIN_SECONDS * MICROSECONDS;
+    if (!is_measured(mark) && !has_jump) {
         middle.end = mark->last_start;
         spans[0] = first;
         spans[1] = middle;
@@ -38,7 +39,7 @@ static int list_earlier_spans(const ClockMark *mark, Offset residual, Span last,
     }
     if (!is_measured(mark)) middle.error_us += gaps_us;
     spans[0] = spans[1] = middle;
-    if (gain_us <= 0) return 1;
+    if (!has_jump) return 1;
     if (is_measured(mark) && gain_us <= gaps_us) {
         int64_t other_us = select_min(mark->other_gap_seconds * MICROSECONDS, -residual.low_us);
         first.offset.low_us -= other_us;

@@ -6,6 +6,8 @@
 
 /* Stands for a second that a clock mark does not have. */
 #define NO_MARK_SECOND (INT64_MIN / 2)
+/* A forward jump of the clock can exceed its gap by this, since a late sample is still taken. */
+#define JUMP_MARGIN_SECONDS 2
 /* The most spans that `list_spans` returns. */
 #define MAX_SPANS 4
 

@@ -6,8 +6,6 @@
 #define TIMELINE_ID 1
 /* A larger correction is a step, which a vote must confirm. */
 #define MAX_CORRECTION_US 300000
-/* A forward jump of the clock can exceed its gap by this, since a late sample is still taken. */
-#define JUMP_MARGIN_SECONDS 2
 /* The saved anchor is replaced at this age, and after a larger change of the timeline. */
 #define MAX_SAVED_AGE_SECONDS 60
 #define MAX_UNSAVED_CHANGE_US 50000

@@ -31,9 +31,11 @@ from rokstad.storage.private_files import write_private_file
 _VOTE_INTERVAL_SECONDS = 2.0
 # The interval between votes while link time awaits a vote.
 _RETRY_INTERVAL_SECONDS = 0.25
-# A check waits only for the machines whose last round trip was shorter, so replies are not late.
+# A check asks only the machines that have had such a short round trip within the second limit, so
+# that replies to sensors are not late.
 _MAX_FAST_ROUND_TRIP_US = 100_000
-# The timeout of that wait.
+_MAX_FAST_AGE_US = 3 * MICROSECONDS
+# The timeout of a check.
 _CHECK_TIMEOUT_US = 200_000
 # Votes count without the nodes once too few have replied for this long.
 _OUTAGE_AFTER_US = 5 * MICROSECONDS
@@ -71,7 +73,8 @@ class GatewayClock:
         self._quorum_us = self._save_us = now_us
         # The `step_count` and the `time_error` of the gateway's session.
         self._session_state = 0, 0
-        self._fast_peers: set[str] = set()
+        # The local time of each machine's last short round trip.
+        self._fast_times_us: dict[str, int] = {}
         self._vote_lock = asyncio.Lock()
 
     async def run(self) -> None:
@@ -85,11 +88,17 @@ class GatewayClock:
     def record_sensor_time(self, link_us: int) -> None:
         self.link_time.record_sensor_time(link_us, now_us=self._read_local_us())
 
-    async def check_time(self) -> None:
-        """Hold a vote if a machine nearby shows that this one has paused since the last vote."""
-        samples = await self._query_peers(list(self._fast_peers), _CHECK_TIMEOUT_US)
+    async def check_time(self) -> bool:
+        """Hold a vote if a machine nearby shows that this one has paused since the last vote.
+
+        Return False if none of them has replied.
+        """
+        start_us = self._read_local_us() - _MAX_FAST_AGE_US
+        peers = [name for name, time_us in self._fast_times_us.items() if time_us >= start_us]
+        samples = await self._query_peers(peers, _CHECK_TIMEOUT_US)
         if any(each and self.link_time.is_behind(each) for each in samples.values()):
             await self._hold_vote()
+        return not samples or any(samples.values())
 
     async def _poll_clock(self) -> None:
         while True:
@@ -107,7 +116,6 @@ class GatewayClock:
             replicas = self._get_replicas()
             voters = select_voters(replicas, self._session.nodes) if replicas else []
             peers = [*voters, EDGE] if self._edge else voters
-            self._fast_peers.intersection_update(peers)
             replies = await self._query_peers(peers, MAX_ROUND_TRIP_US)
             now_us, time = self._read_local_us(), self.link_time
             if voters and 2 * sum(bool(replies[node]) for node in voters) >= len(voters):
@@ -138,6 +146,9 @@ class GatewayClock:
         self, peers: Collection[str], timeout_us: int
     ) -> dict[str, ClockSample | None]:
         samples = await asyncio.gather(*(self._query_peer(each, timeout_us) for each in peers))
+        for name, sample in zip(peers, samples, strict=True):
+            if sample and sample.received_us - sample.sent_us <= _MAX_FAST_ROUND_TRIP_US:
+                self._fast_times_us[name] = sample.received_us
         return dict(zip(peers, samples, strict=True))
 
     async def _query_peer(self, name: str, timeout_us: int) -> ClockSample | None:
@@ -150,14 +161,8 @@ class GatewayClock:
                 transport, peer, query, timeout_us / MICROSECONDS
             )
         except UnavailableError:
-            self._fast_peers.discard(name)
             return None
-        received_us = self._read_local_us()
-        if received_us - sent_us <= _MAX_FAST_ROUND_TRIP_US:
-            self._fast_peers.add(name)
-        else:
-            self._fast_peers.discard(name)
-        return ClockSample(report, sent_us, received_us)
+        return ClockSample(report, sent_us, self._read_local_us())
 
 
 def _read_state(path: Path) -> SavedTime | None:

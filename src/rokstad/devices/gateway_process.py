@@ -98,9 +98,9 @@ class _UdpGateway(asyncio.DatagramProtocol):
             await self._subscription_event.wait()
             self._subscription_event.clear()
             subscriptions, self._subscriptions = self._subscriptions, {}
-            await self._clock.check_time()
-            for address, subscription in subscriptions.items():
-                self._send_reply(subscription, address)
+            if await self._clock.check_time():
+                for address, subscription in subscriptions.items():
+                    self._send_reply(subscription, address)
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
 
     def _send_reply(self, subscription: Subscription, address: SocketAddress) -> None:

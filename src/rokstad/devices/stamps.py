@@ -9,6 +9,9 @@ from rokstad.gateway.anchors import compute_max_drift
 from rokstad.gateway.offsets import UNKNOWN_ERROR_US, Offset, classify_error, create_offset
 from rokstad.protocol.link import MICROSECONDS
 
+# A forward jump of the clock can exceed its gap by this, since a late sample is still taken.
+JUMP_MARGIN_SECONDS = 2
+
 
 class Stamp(NamedTuple):
     """The samples before the second `end` move by `shift_seconds`, and get `time_error`."""
@@ -91,14 +94,14 @@ def _list_spans(
         return [middle._replace(shift_seconds=0) if is_exact else middle, newest]
     middle = middle._replace(error_us=error_us + drift_us)
 
-    # What the timeline has gained beyond any drift is a jump, and a jump leaves a gap.
+    # What the timeline has gained beyond any drift is a jump, and a long one leaves a gap.
     gain_us = -residual.high_us - compute_max_drift(elapsed_us)
     gaps_us = (mark.gap_seconds + mark.other_gap_seconds) * MICROSECONDS
     gap_shift = min(shift + mark.gap_seconds, 0)
-    if not mark.is_measured and gain_us < MICROSECONDS:
+    if gain_us <= JUMP_MARGIN_SECONDS * MICROSECONDS:
+        if mark.is_measured:
+            return [middle, newest]
         return [first, middle._replace(end=mark.last_start), last, newest]
-    if gain_us <= 0:
-        return [middle, newest]
     if mark.is_measured and gain_us <= gaps_us:
         other_us = min(mark.other_gap_seconds * MICROSECONDS, -residual.low_us)
         first = first._replace(offset=before.add_interval(Offset(-other_us, 0)))

@@ -14,7 +14,7 @@ from rokstad.devices.clock_mark import (
     read_clock_mark,
     write_clock_mark,
 )
-from rokstad.devices.stamps import Stamp, plan_stamps, round_seconds
+from rokstad.devices.stamps import JUMP_MARGIN_SECONDS, Stamp, plan_stamps, round_seconds
 from rokstad.errors import RokstadError
 from rokstad.gateway.anchors import compute_max_drift, create_anchor
 from rokstad.gateway.offsets import Offset, classify_error, create_offset
@@ -29,8 +29,6 @@ MAX_REPEATED_SECONDS = 60
 _TIMELINE_ID = 1
 # A larger correction is a step, which a vote must confirm.
 _MAX_CORRECTION_US = 300_000
-# A forward jump of the clock can exceed its gap by this, since a late sample is still taken.
-_JUMP_MARGIN_SECONDS = 2
 # The saved anchor is replaced at this age, and after a larger change of the timeline.
 _MAX_SAVED_AGE_SECONDS = 60
 _MAX_UNSAVED_CHANGE_US = 50_000
@@ -100,7 +98,7 @@ class Timeline:
             bounds = self._flash.bounds
             return bounds.next_second * MICROSECONDS if bounds else 0
         open_gap_seconds = link_us // MICROSECONDS - self._sample_end
-        gap_seconds = max(mark.gap_seconds - _JUMP_MARGIN_SECONDS, open_gap_seconds, 0)
+        gap_seconds = max(mark.gap_seconds - JUMP_MARGIN_SECONDS, open_gap_seconds, 0)
         drift_us = compute_max_drift(link_us - mark.verified_second * MICROSECONDS)
         return max(link_us - gap_seconds * MICROSECONDS - drift_us, 0)
 
@@ -132,7 +130,7 @@ class Timeline:
         if self.is_synchronized and mark.tail_start == NO_SECOND:
             mark = mark._replace(tail_start=end)
         if gap_start < self.second:
-            gap_seconds = self.second - gap_start + _JUMP_MARGIN_SECONDS
+            gap_seconds = self.second - gap_start + JUMP_MARGIN_SECONDS
             other_seconds = mark.other_gap_seconds + min(gap_seconds, mark.gap_seconds)
             if gap_seconds > mark.gap_seconds:
                 mark = mark._replace(gap_start=gap_start, gap_seconds=gap_seconds)

@@ -190,7 +190,11 @@ class LinkTime:
         if self._anchor:
             offset = create_offset(self._anchor.predict_offset(now_us))
             continued[_GATEWAY] = _Witness(offset, self.compute_error())
-        if has_quorum and (majority := _find_majority(clocks, len(voters))):
+        credible = self._select_credible(clocks)
+        # If the others are certainly slow, the remaining clocks are right.
+        is_unanimous = credible.keys() - {_GATEWAY} and _select_largest_group(credible) == credible
+        majority = compute_median_offset(credible.values()) if is_unanimous else None
+        if has_quorum and (majority := _find_majority(clocks, len(voters)) or majority):
             self._follow_majority(majority, continued, len(clocks) - 1)
             self._complete_vote(samples.values())
         elif witnesses := self._select_witnesses(clocks, continued, has_quorum=has_quorum):
@@ -213,16 +217,22 @@ class LinkTime:
                 return
         self._set_anchor(majority, 0)
 
+    def _select_credible(self, offsets: Mapping[str, Offset]) -> dict[str, Offset]:
+        """Omit the clocks that are behind a time which has certainly been reached."""
+        floor_us = max(self._min_link_us - self._vote_us, self._sensor_offset_us - _SENSOR_ERROR_US)
+        if self._anchor:
+            floor_us -= self._anchor.bound_drift(self._vote_us - self._anchor.local_us)
+        return {
+            name: each for name, each in offsets.items() if each.high_us + _TOLERANCE_US >= floor_us
+        }
+
     def _select_witnesses(
         self, clocks: Mapping[str, Offset], continued: Mapping[str, _Witness], *, has_quorum: bool
     ) -> list[_Witness]:
         """Return the clocks of which one is right, or none if the gateway must wait."""
-        floor_us = self._min_link_us - self._vote_us
-        credible_us = max(floor_us, self._sensor_offset_us - _SENSOR_ERROR_US) - _TOLERANCE_US
-        credible = {name: each for name, each in clocks.items() if each.high_us >= credible_us}
-        witnesses = {
-            name: each for name, each in continued.items() if each.offset.high_us >= credible_us
-        }
+        credible = self._select_credible(clocks)
+        names = self._select_credible({name: each.offset for name, each in continued.items()})
+        witnesses = {name: continued[name] for name in names}
         if len(witnesses) > 1:
             return list(witnesses.values())
         for name, witness in witnesses.items():
@@ -233,7 +243,7 @@ class LinkTime:
             ):
                 return [witness]
             return [witness, *(_Witness(credible[each], 0) for each in credible.keys() - agreeing)]
-        floor_us = max(floor_us, self._sensor_offset_us)
+        floor_us = max(self._min_link_us - self._vote_us, self._sensor_offset_us)
         has_floor = floor_us > _NO_TIME // 2
         if not (self.step_count or (EDGE in clocks and has_floor)):
             # Waiting costs nothing but delay, and the sensors' samples then get exact times.
