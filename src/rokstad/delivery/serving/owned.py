@@ -59,6 +59,8 @@ class ServedLink:
     # The monotonic nanoseconds of the last change that can affect a stream.
     version: int = field(default_factory=time.monotonic_ns)
     _shared_plan: _SharedPlan | None = None
+    # Before the first tick: the nodes' vote on link time, minus the monotonic time.
+    _voted_offset: float | None = None
     _sampled_second: int | None = None
     _sampled_at: float = field(default_factory=time.monotonic)
 
@@ -99,8 +101,17 @@ class ServedLink:
             return max(idle_seconds, time.time() - end)
         return idle_seconds
 
+    def record_voted_second(self, second: int) -> None:
+        self._voted_offset = second - time.monotonic()
+
     def estimate_second(self) -> int:
-        """Return the extrapolated link time.
+        """Return the extrapolated link time, or before the first tick the nodes' vote on it."""
+        if self.owned.second is None and self._voted_offset is not None:
+            return int(time.monotonic() + self._voted_offset)
+        return self.estimate_own_second()
+
+    def estimate_own_second(self) -> int:
+        """Return the extrapolated link time, without a vote.
 
         Before the first tick, that is the wall clock. But all stored readings then precede this
         ownership, so link time is at least the newest stored second plus the ownership's duration.

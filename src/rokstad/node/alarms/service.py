@@ -56,7 +56,8 @@ class AlarmService:
         self._context, self._data_plane, self._delivery = context, data_plane, delivery
         resources = WorkerResources(
             context, data_plane, self.settings, dispatchers,
-            self._estimate_second, self._list_failures, self._sources,
+            lambda owned: delivery.served.links[owned.link].estimate_own_second(),
+            self._list_failures, self._sources, self._record_voted_second,
         )  # fmt: skip
         self._evaluators = LinkEvaluators(context, data_plane, partial(LinkWorker, resources))
         self.workers = self._evaluators.workers
@@ -130,6 +131,11 @@ class AlarmService:
             for link, worker in workers.items()
             if not worker.committer.is_failing
         }
+
+    def _record_voted_second(self, owned: OwnedLink, second: int) -> None:
+        # The ownership may have ended during the vote.
+        if (served := self._delivery.served.links.get(owned.link)) and served.owned is owned:
+            served.record_voted_second(second)
 
     def _estimate_second(self, owned: OwnedLink) -> int:
         return self._delivery.served.links[owned.link].estimate_second()

@@ -74,6 +74,8 @@ class WorkerResources:
     get_second: Callable[[OwnedLink], int]
     list_failures: Callable[[OwnedLink], list[AlarmCondition]]
     sources: Mapping[Condition, ConditionSource]
+    # Takes the nodes' vote on the time of a link that has had no tick.
+    record_voted_second: Callable[[OwnedLink, int], None] = lambda _owned, _second: None
 
 
 class LinkWorker(LinkEvaluator):
@@ -242,6 +244,7 @@ class LinkWorker(LinkEvaluator):
             if not has_time:
                 newest_end = self.state.progress.newest_end
                 link_second = await self._time_estimator.correct_second(second, newest_end)
+                self._resources.record_voted_second(owned, link_second)
                 if monitor.is_change_due(second) or monitor.is_change_due(link_second):
                     voted_second = await self._vote_service_second()
             period_count = self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS
