@@ -21,7 +21,7 @@ from rokstad.edge.edge_file import read_edge_file
 from rokstad.edge.host import EdgeHost
 from rokstad.edge.readings import Crossing
 from rokstad.edge.spool import Spool
-from rokstad.edge.views import create_link_view, reconstruct_value
+from rokstad.edge.views import create_link_view, find_time_error, reconstruct_value
 from rokstad.edge.webhook import LocalWebhook
 from rokstad.gateway.edge_messages import GATEWAY_CHANNEL
 from rokstad.net.credentials import Credentials
@@ -118,6 +118,7 @@ def _warn_of_crossing(host: EdgeHost, webhook: LocalWebhook, crossing: Crossing)
     reading = f"{value:.10g} {sensor.unit}".rstrip()
     message = f"{LIMIT_LABELS[condition]} limit reached at {reading}; not yet saved by the cluster"
     message += "" if is_exact else "; the exact time is not known yet"
+    message += "; its timestamp is uncertain" if find_time_error(host, sensor, second) else ""
     webhook.raise_warning(sensors, sensor.address, condition, Sample(second, value), message)
 
 

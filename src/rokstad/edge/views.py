@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from datetime import datetime
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -11,6 +12,7 @@ from rokstad.delivery.times import convert_to_datetime
 from rokstad.delivery.views import JsonFloat, convert_to_json_float
 from rokstad.edge.host import EdgeHost
 from rokstad.protocol.inventory import SensorInfo, is_in_service
+from rokstad.series.time_errors import clip_time_errors, convert_time_error, list_time_errors
 
 
 class ReadingView(msgspec.Struct, kw_only=True):
@@ -22,6 +24,8 @@ class ReadingView(msgspec.Struct, kw_only=True):
     timestamp: datetime
     value: JsonFloat | None
     unit: str
+    state: Literal["ok", "uncertain"]
+    time_error_seconds: JsonFloat | None
     is_saved: bool
 
 
@@ -41,6 +45,7 @@ def iterate_latest_readings(host: EdgeHost) -> Iterator[ReadingView]:
     for edge_link in host.links.values():
         for address, (second, symbol, is_saved) in sorted(edge_link.readings.latest.items()):
             if is_in_service(sensor := edge_link.state.saved.sensors[address], second):
+                time_error = find_time_error(host, sensor, second)
                 yield ReadingView(
                     sensor_id=sensor.sensor_id,
                     dam=sensor.dam,
@@ -48,8 +53,20 @@ def iterate_latest_readings(host: EdgeHost) -> Iterator[ReadingView]:
                     timestamp=convert_to_datetime(second),
                     value=convert_to_json_float(reconstruct_value(sensor, symbol)),
                     unit=sensor.unit,
+                    state="uncertain" if time_error else "ok",
+                    time_error_seconds=convert_to_json_float(convert_time_error(time_error)),
                     is_saved=is_saved,
                 )
+
+
+def find_time_error(host: EdgeHost, sensor: SensorInfo, second: int) -> int:
+    """Return the class of the error of the reading of `sensor` at `second`."""
+    summary = host.links[sensor.link].state.saved.summary
+    ranges = [*summary.time_errors.get(sensor.address, ())]
+    if branch := summary.branches.get(sensor.address):
+        ranges += list_time_errors(branch)
+    ranges = clip_time_errors(ranges, second, second + 1)
+    return max((each.time_error for each in ranges), default=0)
 
 
 def create_link_view(host: EdgeHost, link: str) -> LinkView:
