@@ -4,18 +4,18 @@
 A gateway had ten rules for when to set, keep, step or withhold link time. With one node, two of them could take a fault for the other machine's, and stamp wrong readings as `ok`. A gateway that restarted at a dam without a reference waited for the nodes, so the dam was not warned.
 
 ## Decision
-A majority of system clocks verifies link time, as before. Otherwise the gateway lists the *witnesses*: the continuations of link time on each machine's monotonic clock, and the system clocks if only one continuation is left. It drops those behind a time that has certainly been reached, takes the earliest, and reports the distance to the latest as its error.
+A majority of system clocks verifies link time, as before. Otherwise the gateway lists the *witnesses*: the continuations of link time on each machine's monotonic clock, at a start also the sensors', and the system clocks if only one continuation is left. It drops those behind a time that has certainly been reached, takes the earliest, and reports the distance to the latest as its error.
 
 The earliest, because the two mistakes differ. An early time steps forward, and leaves `no_reading` seconds. A late one fills the sensors' flash with seconds that they need later, and after 60 s of that they exit.
 
-That one rule replaced the stall counters of nodes and gateways, the clock references and the time report. A sensor now states its lower bound in each subscription.
+That one rule replaced the stall counters of nodes and gateways, the clock references and the time report. A sensor now states its time in each subscription.
 
 ## Options
 | Option | Why not |
 |---|---|
 | After a power cut, a finite bound from the battery clocks | A machine without a battery restores the time of its shutdown. Two such machines agree, and are wrong by the downtime. |
 | After a power cut, only the last saved time | It is never late, but it is early by the whole power cut although both clocks are right. The earlier of two system clocks is late only if both are. |
-| Count a sensor's continuation as a witness | It would keep readings exact when only the gateway and the edge lose power. It needs the sensor's error in the subscription, and a rule against a replayed one. Not built. |
+| Sensors only as lower bounds | The first version, in `bfd9d6ec`. But sensors run on batteries, so the usual power cut left a month of readings with an unknown error although 300 sensors knew the time. The two median sensors are now witnesses at a gateway's start. A subscription has no round trip, so a delayed or replayed one would count as current. |
 | Continue exact after all system clocks have stepped | That is also what a corrected pause of a host with all machines looks like. |
 | Keep answering sensors while nothing is reachable | Their samples would get the gateway's growing error. Withheld, they get two anchors, and stay exact. |
 | Start uncertain when the only node disagrees | Time daemons usually settle it within a minute, and the sensors' samples are then exact. |

@@ -52,7 +52,7 @@ def test_the_documented_datagram_vector():
 
 
 def test_only_the_additions_to_version_2_have_version_4():
-    datagrams = TimeReply(1, 2, 3), TimeReply(1, 2, 3, 0), Subscription(1), Subscription(1, 0)
+    datagrams = TimeReply(1, 2, 3), TimeReply(1, 2, 3, 0), Subscription(1), Subscription(1, 0, 0, 0)
     assert [encode_datagram(each, KEY)[2] for each in datagrams] == [2, 4, 2, 4]
 
 
@@ -89,8 +89,8 @@ def test_two_devices_fit_one_slot_and_a_third_exceeds_the_budget():
 
 def test_subscribers_get_the_time_and_beacons_until_they_expire():
     radio, beacon = UdpRadio(RadioBudget(), KEY, now_us=0), Packet(900_000, b"beacon")
-    for link_us, error_us in ((None, None), (0, 9)):
-        data = encode_datagram(Subscription(77, link_us), KEY)
+    for fields, error_us in (((), None), ((0, 0, 0), 9)):
+        data = encode_datagram(Subscription(77, *fields), KEY)
         subscription = radio.receive_datagram(data, ADDRESS, now_us=5)
         reply = radio.encode_reply(subscription, now_us=5, verified_us=3, error_us=9)
         assert decode_datagram(reply, KEY) == TimeReply(77, 5, 3, error_us)

@@ -184,7 +184,8 @@ def test_sensor_waits_for_an_uncertain_link_time_that_precedes_its_samples():
     machine = start_outage()
     machine.link_offset_us, machine.link_error_us = -HOUR * MICROSECONDS, UNKNOWN_ERROR_US
     machine.run_seconds(10)
-    assert 0 <= machine.true_us - machine.min_link_time_us < 100_000
+    min_link_us, link_us, error_us = machine.sensor_time
+    assert abs(machine.true_us - link_us) <= error_us < 100_000 and link_us - min_link_us < 100_000
     machine.link_offset_us = machine.link_error_us = 0
     assert set(machine.check_samples()) == {0}
 

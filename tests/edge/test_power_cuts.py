@@ -1,7 +1,7 @@
 """A dam restarts while it is cut off, with wrong clocks and no time reference.
 
-Each value is its own sample time. The sensor `battery` never stops, and nor does `firmware`, which
-is the C sensor. `mains` loses power twice. `new` first starts while no gateway runs.
+Each value is its own sample time. First the gateway and the edge lose power, and the sensor `new`
+starts meanwhile. Then the sensors lose it too, and `mains` twice. `firmware` is the C sensor.
 """
 
 import os
@@ -21,9 +21,9 @@ from tests.support.edges import EdgeSite
 from tests.support.firmware import FIRMWARE, run_compiler
 
 DAY = 86_400
-NAMES = "battery", "firmware", "mains", "new"
+NAMES = "firmware", "mains", "mast", "new"
 # A collector first waits for the end of an unknown lease, which is 120 s on a smaller link.
-SPARES = [f"spare-{index}" for index in range(16)]
+SPARES = [f"spare-{index}" for index in range(26)]
 SENSORS = assign_addresses([SensorInfo(name, "dam", "7", "time") for name in (*NAMES, *SPARES)])
 
 pytestmark = pytest.mark.skipif(not shutil.which("cc"), reason="the C sensor needs a compiler")
@@ -34,6 +34,8 @@ class Dam:
         self.cluster, self.processes, self.feeds = cluster, {}, {}
         self.site = EdgeSite(cluster, directory / "edge")
         self.link = DeviceLink(cluster, "7", directory / "devices")
+        sources = FIRMWARE.glob("posix/*.c")
+        run_compiler(self.link.directory, *sources, "-lm", "-pthread", "-o", "firmware")
         # The feed times of the events, by name.
         self.times = {}
 
@@ -59,7 +61,6 @@ class Dam:
         path = self.link.directory / f"sensor-{NAMES.index(name):04d}.toml"
         options = {"stdin": subprocess.PIPE, "bufsize": 0}
         if name == "firmware":
-            run_compiler(path.parent, *FIRMWARE.glob("posix/*.c"), "-lm", "-pthread", "-o", name)
             command = ["./firmware", path, "flash.nor", *self.link.address.split(":")]
             self.processes[name] = subprocess.Popen(command, cwd=path.parent, **options)
             self.cluster.commands.append(self.processes[name])
@@ -111,10 +112,10 @@ def run_outage(dam):
     dam.times["first sample"] = get_feed_time()
     dam.start_sensor("new", DAY)
     time.sleep(5)
-    dam.start_collectors(-DAY, boot_number=1)
+    dam.start_collectors(DAY, boot_number=3)
     dam.wait_for_latest("restart", NAMES[:3], is_saved=False, state="ok")
 
-    dam.kill_processes("edge", "gateway", "mains")
+    dam.kill_processes("edge", "gateway", *NAMES)
     dam.times["power cut"] = get_feed_time()
     for boot_number in (10, 11):
         time.sleep(3)
@@ -122,7 +123,10 @@ def run_outage(dam):
         if boot_number == 10:
             time.sleep(6)
             dam.kill_processes("mains")
-    dam.start_collectors(-DAY, boot_number=3)
+    dam.start_collectors(-DAY, boot_number=5)
+    wait_until(lambda: dam.site.get_link().get("is_collecting"))
+    for name in ("mast", "firmware", "new"):
+        dam.start_sensor(name)
     dam.wait_for_latest("reboot", NAMES[:3], is_saved=False, state="uncertain")
 
     dam.cluster.start_nodes("node-00")
@@ -153,13 +157,14 @@ def test_each_reading_is_within_its_reported_bound_and_none_is_lost(outcome, nam
     assert set(states[values < times["power cut"]]) == set(states[-2:]) - {"no_reading"} == {"ok"}
 
 
-@pytest.mark.parametrize("name", ["battery", "firmware", "new"])
-def test_sensor_that_keeps_running_delivers_every_sample(outcome, name):
+@pytest.mark.parametrize("name", ["mast", "firmware", "new"])
+def test_sensor_delivers_every_sample(outcome, name):
     times, rows = outcome
     values = rows[name][1]
     values = values[~np.isnan(values)]
     assert values[0] < times["first sample"] + 4 and values[-1] > times["end"] - 2
-    assert np.diff(values).max() < 2.5
+    (index,) = np.flatnonzero(np.diff(values) > 2.5)
+    assert abs(values[index] - times["power cut"]) < 2.5 and values[index + 1] < times["reboot"] + 4
 
 
 def test_samples_between_two_power_cuts_are_delivered(outcome):

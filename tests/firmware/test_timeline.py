@@ -38,8 +38,9 @@ class CTimeline:
     def get_sample_time(self):
         return self._library.get_sample_time(self._timeline)
 
-    def compute_min_link_time(self, now_us):
-        return self._library.compute_min_link_time(self._timeline, c_int64(now_us))
+    def estimate_time(self, now_us):
+        self._library.estimate_time(self._timeline, c_int64(now_us), time := pack_integers(0, 0, 0))
+        return time
 
     def record_system_time(self, *times_us):
         self._library.record_system_time(self._timeline, *map(c_int64, times_us))
@@ -77,10 +78,10 @@ def test_random_faults_give_identical_images(library, monkeypatch, run_day, seed
         if run_day is run_long_outages:
             machine.drift_ppm /= 20
         run_day(machine)
-        min_link_time_us = machine.min_link_time_us
+        sensor_time = machine.sensor_time
         classes = machine.check_samples().tolist()
         # Sector 0 has the clock mark in another place.
-        return classes, min_link_time_us, read_image(machine.timeline.flash.device)[SECTOR_BYTES:]
+        return classes, sensor_time, read_image(machine.timeline.flash.device)[SECTOR_BYTES:]
 
     monkeypatch.setattr(MemoryDevice, "discard_sector", lambda *_: None)
     expected = run_machine()

@@ -5,7 +5,7 @@ import random
 import msgspec
 import pytest
 
-from rokstad.gateway.clock_messages import EstablishedTimes, select_voters
+from rokstad.gateway.clock_messages import EstablishedTimes, SensorTime, select_voters
 from rokstad.gateway.link_time import EDGE, ClockSample, LinkTime, SavedTime
 from rokstad.gateway.offsets import UNKNOWN_ERROR_US
 from rokstad.protocol.link import MICROSECONDS
@@ -30,6 +30,8 @@ class Site:
         self.peers, self.has_reference = self.nodes + [EDGE] * has_edge, has_reference
         self.machines, self.time, self.drift_ppm, self.has_sensor = {}, None, 0, False
         self._saved, self._remainder = None, 0
+        # The errors of the sensors that have kept running.
+        self.sensor_errors = []
         for name in (*self.peers, "gateway"):
             self.reboot_machine(name)
 
@@ -72,13 +74,20 @@ class Site:
         self.machines[name].monotonic_us += seconds * MICROSECONDS
         self.machines[name].system_us += seconds * MICROSECONDS
 
+    def report_time(self, name, error_seconds, bound_us):
+        link_us = self.true_us + error_seconds * MICROSECONDS
+        time = SensorTime(min(link_us, self.true_us), link_us, bound_us)
+        self.time.record_sensor_time(name, time, now_us=self._read_monotonic())
+
     def run_votes(self, count=3, reply_delay_us=0, interval_seconds=1):
         """Return link time's error and its bound in seconds after each vote, or None."""
         results = []
         for _ in range(count):
             self.run_seconds(interval_seconds)
             if self.has_sensor:
-                self.time.record_sensor_time(self.true_us, now_us=self._read_monotonic())
+                self.report_time("rebooted", 0, UNKNOWN_ERROR_US)
+            for index, error_seconds in enumerate(self.sensor_errors):
+                self.report_time(str(index), error_seconds, 20_000)
             query, sent_us = self.time.create_query(), self._read_monotonic()
             self._advance_time(self.rng.randrange(25_000))
             reports = {name: self._answer_query(name, query) for name in self.peers}
@@ -253,7 +262,10 @@ def test_link_time_and_its_alarm_continue_for_a_minute_without_any_reply():
 def test_a_sensor_overrules_no_majority(node_count, error_seconds):
     site = start_site(node_count)
     site.set_clock("gateway", error_seconds)
-    site.time.record_sensor_time(site.true_us + 20 * MICROSECONDS, now_us=site._read_monotonic())
+    link_us = site.true_us + 20 * MICROSECONDS
+    site.time.record_sensor_time(
+        "a", SensorTime(link_us, link_us, 0), now_us=site._read_monotonic()
+    )
     site.check_votes()
 
 
@@ -315,6 +327,19 @@ def test_power_cut_without_a_reference_gives_an_unknown_time_that_is_not_late(
     site.check_votes()
 
 
+@pytest.mark.parametrize("error_seconds", [-DAY, 0, DAY])
+@pytest.mark.parametrize("sensor_errors", [[0], [0, 0], [-500, 0, 0, 0, DAY]])
+def test_sensors_that_kept_running_continue_the_time_after_a_power_cut(
+    sensor_errors, error_seconds
+):
+    site = start_outage()
+    site.sensor_errors = sensor_errors
+    site.reboot_machine("gateway", error_seconds, downtime_seconds=600)
+    site.reboot_machine(EDGE, error_seconds)
+    # One sensor may instead have paused.
+    site.check_votes(0, max(error_seconds, 0) if len(sensor_errors) == 1 else 0)
+
+
 def test_only_node_ends_an_unknown_time_although_the_gateway_clock_stays_slow():
     site = start_site(1, has_edge=True)
     site.cut_backhaul()
@@ -342,6 +367,7 @@ def test_reported_interval_contains_true_time_while_one_machine_has_a_fault(seed
     for _ in range(60):
         name, seconds = rng.choice([*site.machines]), rng.choice([2, 30, 500])
         site.has_sensor = rng.random() < 0.5
+        site.sensor_errors = rng.choice([[], [], [0], [0, 0], [0, 0, 0, -9, DAY]])
         site.cut_backhaul(is_reachable=rng.random() < 0.6)
         site.run_votes(2)
         match fault := rng.choice(["clock", "pause", "jump", "reboot", "restart", "power cut"]):

@@ -34,7 +34,7 @@ def load_library(directory):
     library = ctypes.CDLL(str(path))
     library.receive_beacon.restype, library.get_flash.restype = ctypes.c_bool, c_void_p
     library.get_acknowledged_until.restype = library.read_second.restype = c_int64
-    library.get_sample_time.restype = library.compute_min_link_time.restype = c_int64
+    library.get_sample_time.restype = c_int64
     library.get_stream_id.restype = c_uint32
     return library
 

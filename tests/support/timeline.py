@@ -97,7 +97,7 @@ class Machine:
             measurement = None if self.rng.random() < loss else self._measure_link_time(now_us)
             input_offset = Offset(line_us - 1000, line_us + 1000)
             timeline.store_sample(len(self.sample_times_us), input_offset, measurement)
-            self.min_link_time_us = timeline.compute_min_link_time(now_us)
+            self.sensor_time = tuple(timeline.estimate_time(now_us))
             self.sample_times_us.append(true_us + line_us)
             timeline.advance_second(measurement)
             seconds -= 1

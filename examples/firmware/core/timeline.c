@@ -107,16 +107,19 @@ int64_t get_sample_time(const Timeline *timeline) {
     return time_us - predict_offset(anchor, estimate_us);
 }
 
-int64_t compute_min_link_time(const Timeline *timeline, int64_t now_us) {
+void estimate_time(const Timeline *timeline, int64_t now_us, SensorTime *time) {
     const ClockMark *mark = &timeline->mark;
-    if (mark->verified_second == NO_MARK_SECOND) {
-        return select_max(get_next_second(timeline->flash), 0) * MICROSECONDS;
-    }
-    int64_t link_us = predict_link_time(timeline, now_us);
+    int64_t end_us = select_max(get_next_second(timeline->flash), 0) * MICROSECONDS;
+    *time = (SensorTime){end_us, 0, UNKNOWN_ERROR_US};
+    if (mark->verified_second == NO_MARK_SECOND) return;
+    time->link_us = predict_link_time(timeline, now_us);
     int64_t gap_seconds = select_max(predict_second(timeline, now_us) - timeline->sample_end, 0);
     gap_seconds = select_max(gap_seconds, mark->gap_seconds - JUMP_MARGIN_SECONDS);
-    int64_t drift_us = compute_max_drift(link_us - mark->verified_second * MICROSECONDS);
-    return select_max(link_us - gap_seconds * MICROSECONDS - drift_us, 0);
+    int64_t elapsed_us = time->link_us - mark->verified_second * MICROSECONDS;
+    time->min_link_us = time->link_us - gap_seconds * MICROSECONDS - compute_max_drift(elapsed_us);
+    if (!is_measured(mark)) return;
+    time->error_us =
+        mark->link_error_us + mark->anchor.last.error_us + bound_drift(&mark->anchor, elapsed_us);
 }
 
 void record_system_time(Timeline *timeline, int64_t system_us, int64_t now_us) {

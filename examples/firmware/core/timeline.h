@@ -17,6 +17,11 @@ typedef struct {
     int64_t link_us, verified_us, error_us;
 } Measurement;
 
+/* The optional fields of a subscription. */
+typedef struct {
+    int64_t min_link_us, link_us, error_us;
+} SensorTime;
+
 typedef struct {
     Flash *flash;
     ClockMark mark;
@@ -46,8 +51,8 @@ uint64_t get_flash_clock_id(const Timeline *timeline);
 int64_t predict_link_time(const Timeline *timeline, int64_t local_us);
 /* The local time of `second`. */
 int64_t get_sample_time(const Timeline *timeline);
-/* The earliest link time that leaves a second for each sample, or 0 for any. */
-int64_t compute_min_link_time(const Timeline *timeline, int64_t now_us);
+/* What a gateway that restarts can learn from this sensor. */
+void estimate_time(const Timeline *timeline, int64_t now_us, SensorTime *time);
 /* A platform that has a system clock reports it each second. */
 void record_system_time(Timeline *timeline, int64_t system_us, int64_t now_us);
 /* `input_offset` is the sample's time minus `second`, or NULL for "no reading". `measurement` began

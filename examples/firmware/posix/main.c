@@ -86,7 +86,9 @@ static void poll_subscription(Host *host) {
         return;
     }
     host->last_sent_us = now_us;
-    send_subscription(now_us, compute_min_link_time(&host->timeline, now_us));
+    SensorTime time;
+    estimate_time(&host->timeline, now_us, &time);
+    send_subscription(now_us, &time);
 }
 
 static bool is_acknowledged(const Sensor *sensor) {

@@ -115,12 +115,14 @@ void start_round_trip(void) {
     radio.has_measurement = false;
 }
 
-void send_subscription(int64_t now_us, int64_t min_link_us) {
-    uint8_t content[8];
+void send_subscription(int64_t now_us, const SensorTime *time) {
+    uint8_t content[24], *field = content;
     if (radio.subscription_count == MAX_SUBSCRIPTIONS) return;
     radio.sent_times_us[radio.subscription_count] = now_us;
-    store_big_endian(content, (uint64_t)min_link_us, 8);
-    send_datagram(SUBSCRIPTION, radio.first_nonce + radio.subscription_count++, content, 8);
+    field = store_big_endian(field, (uint64_t)time->min_link_us, 8);
+    field = store_big_endian(field, (uint64_t)time->link_us, 8);
+    store_big_endian(field, (uint64_t)time->error_us, 8);
+    send_datagram(SUBSCRIPTION, radio.first_nonce + radio.subscription_count++, content, 24);
 }
 
 void poll_radio(int timeout_ms) {

@@ -12,7 +12,7 @@
 void open_radio(const Provisioning *own, const char *host, const char *port);
 /* Forgets the earlier subscriptions and their reply. */
 void start_round_trip(void);
-void send_subscription(int64_t now_us, int64_t min_link_us);
+void send_subscription(int64_t now_us, const SensorTime *time);
 /* Waits up to `timeout_ms` for one datagram. */
 void poll_radio(int timeout_ms);
 /* The result of the round trip, or NULL while it has no reply. */

@@ -8,7 +8,7 @@ import msgspec
 
 # The first bytes of a datagram.
 MAGIC = b"RK"
-# The version of the envelope. It adds the last field of `Subscription` and of `TimeReply`.
+# The version of the envelope. It adds the optional fields of `Subscription` and of `TimeReply`.
 VERSION = 4
 # Any other datagram is sent in this version, which is all that a forwarder needs.
 _BASE_VERSION = 2
@@ -27,8 +27,11 @@ class Subscription(msgspec.Struct, frozen=True):
     """Asks for the link's downlink packets, and for a `TimeReply` with the same `nonce`."""
 
     nonce: int
-    # A sensor has samples up to this link time, or none if it is 0. It asks for `error_us`.
+    # A sensor adds all of these, and then gets `TimeReply.error_us`. They are the earliest link
+    # time that leaves a second for each of its samples, its own link time, and the error of that.
+    min_link_us: int | None = None
     link_us: int | None = None
+    error_us: int | None = None
 
 
 class Uplink(msgspec.Struct, frozen=True):
@@ -88,8 +91,8 @@ def decode_datagram(data: bytes, key: bytes) -> Datagram | None:
     if datagram_type in (Uplink, Downlink):
         layout = struct.Struct(f">q{max(1, len(content) - 8)}s")
     else:
-        field_count = len(datagram_type.__struct_fields__) - (version != VERSION)
-        layout = struct.Struct(f">{field_count}q")
+        optional_count = len(datagram_type.__struct_defaults__) * (version != VERSION)
+        layout = struct.Struct(f">{len(datagram_type.__struct_fields__) - optional_count}q")
     datagram = datagram_type(*layout.unpack(content)) if len(content) == layout.size else None
     return datagram if datagram and version == _get_version(datagram) else None
 

@@ -8,7 +8,7 @@ import msgspec
 import structlog
 
 from rokstad.errors import UnavailableError
-from rokstad.gateway.clock_messages import select_voters
+from rokstad.gateway.clock_messages import SensorTime, select_voters
 from rokstad.gateway.link_time import (
     EDGE,
     MAX_ROUND_TRIP_US,
@@ -85,8 +85,8 @@ class GatewayClock:
         """Return link time, or None while it awaits a vote."""
         return self.link_time.read_time(self._read_local_us())
 
-    def record_sensor_time(self, link_us: int) -> None:
-        self.link_time.record_sensor_time(link_us, now_us=self._read_local_us())
+    def record_sensor_time(self, name: str, time: SensorTime) -> None:
+        self.link_time.record_sensor_time(name, time, now_us=self._read_local_us())
 
     async def check_time(self) -> bool:
         """Hold a vote if a machine nearby shows that this one has paused since the last vote.

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import aclosing, closing
 from pathlib import Path
 
+import msgspec
 import structlog
 
 from rokstad.devices.datagram import Subscription
@@ -12,6 +13,7 @@ from rokstad.devices.duty_cycle import DutyCycle, load_duty_cycle
 from rokstad.devices.gateway_clock import GatewayClock
 from rokstad.devices.udp_radio import SocketAddress, UdpRadio
 from rokstad.errors import InvalidInputError
+from rokstad.gateway.clock_messages import SensorTime
 from rokstad.gateway.edge_messages import GATEWAY_CHANNEL
 from rokstad.gateway.link_time import POLL_INTERVAL_SECONDS
 from rokstad.net.edge_identity import create_edge_transport, format_edge_peer
@@ -86,8 +88,9 @@ class _UdpGateway(asyncio.DatagramProtocol):
     def datagram_received(self, data: bytes, address: SocketAddress) -> None:
         now_us = self._clock.read_time()
         if subscription := self._radio.receive_datagram(data, address, now_us=now_us):
-            if subscription.link_us:
-                self._clock.record_sensor_time(subscription.link_us)
+            if subscription.error_us is not None:
+                time = SensorTime(*msgspec.structs.astuple(subscription)[1:])
+                self._clock.record_sensor_time(str(address), time)
             if now_us is not None:
                 self._subscriptions[address] = subscription
                 self._subscription_event.set()

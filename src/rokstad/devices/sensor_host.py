@@ -104,7 +104,7 @@ class SensorHost:
             return []
         nonce = self._rng.getrandbits(63)
         self._sent_times_us[nonce] = self._last_sent_us = now_us
-        subscription = Subscription(nonce, self._timeline.compute_min_link_time(now_us))
+        subscription = Subscription(nonce, *self._timeline.estimate_time(now_us))
         return [encode_datagram(subscription, self._key)]
 
     def receive_datagram(self, data: bytes, *, now_us: int) -> None:

@@ -17,7 +17,8 @@ from rokstad.devices.clock_mark import (
 from rokstad.devices.stamps import JUMP_MARGIN_SECONDS, Stamp, plan_stamps, round_seconds
 from rokstad.errors import RokstadError
 from rokstad.gateway.anchors import compute_max_drift, create_anchor
-from rokstad.gateway.offsets import Offset, classify_error, create_offset
+from rokstad.gateway.clock_messages import SensorTime
+from rokstad.gateway.offsets import UNKNOWN_ERROR_US, Offset, classify_error, create_offset
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.sensor.cell_ring import SECTOR_CELLS
 from rokstad.sensor.flash import LINK_CLOCK_ID, Flash
@@ -91,16 +92,20 @@ class Timeline:
         estimate_us = time_us - anchor.predict_offset(time_us - anchor.offset_us)
         return time_us - anchor.predict_offset(estimate_us)
 
-    def compute_min_link_time(self, now_us: int) -> int:
-        """Return the earliest link time that leaves a second for each sample, or 0 for any."""
+    def estimate_time(self, now_us: int) -> SensorTime:
+        """Return what a gateway that restarts can learn from this sensor."""
         mark, link_us = self._mark, self.convert_to_link_time(now_us)
         if mark.verified_second == NO_SECOND:
             bounds = self._flash.bounds
-            return bounds.next_second * MICROSECONDS if bounds else 0
+            return SensorTime(
+                bounds.next_second * MICROSECONDS if bounds else 0, 0, UNKNOWN_ERROR_US
+            )
         open_gap_seconds = link_us // MICROSECONDS - self._sample_end
         gap_seconds = max(mark.gap_seconds - JUMP_MARGIN_SECONDS, open_gap_seconds, 0)
-        drift_us = compute_max_drift(link_us - mark.verified_second * MICROSECONDS)
-        return max(link_us - gap_seconds * MICROSECONDS - drift_us, 0)
+        elapsed_us = link_us - mark.verified_second * MICROSECONDS
+        min_link_us = link_us - gap_seconds * MICROSECONDS - compute_max_drift(elapsed_us)
+        error_us = mark.link_error_us + mark.anchor.error_us + mark.anchor.bound_drift(elapsed_us)
+        return SensorTime(min_link_us, link_us, error_us if mark.is_measured else UNKNOWN_ERROR_US)
 
     def record_system_time(self, system_us: int, now_us: int) -> None:
         """Note a step forward, which is the only trace of a pause if the machine then reboots."""

@@ -87,7 +87,7 @@ class UdpRadio:
         self, subscription: Subscription, *, now_us: int, verified_us: int, error_us: int = 0
     ) -> bytes:
         """Return the `TimeReply` to `subscription`."""
-        has_error = subscription.link_us is not None
+        has_error = subscription.error_us is not None
         reply = TimeReply(subscription.nonce, now_us, verified_us, error_us if has_error else None)
         return encode_datagram(reply, self._key)
 

@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Collection, Sequence
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -43,6 +43,17 @@ class ClockReport(msgspec.Struct, frozen=True):
     established_us: _Time | None
     error_us: _Error = 0
     has_reference: bool = True
+
+
+class SensorTime(NamedTuple):
+    """A sensor's continuation of link time, which is within `error_us` of true time.
+
+    `min_link_us` is the earliest link time that leaves a second for each of its samples.
+    """
+
+    min_link_us: int
+    link_us: int
+    error_us: int
 
 
 class EstablishedTimes:

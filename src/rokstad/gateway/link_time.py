@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from rokstad.gateway.anchors import Anchor, create_anchor
-from rokstad.gateway.clock_messages import MAX_PROBLEM_LENGTH, ClockQuery, ClockReport
+from rokstad.gateway.clock_messages import MAX_PROBLEM_LENGTH, ClockQuery, ClockReport, SensorTime
 from rokstad.gateway.offsets import (
     UNKNOWN_ERROR_US,
     Offset,
@@ -20,6 +20,7 @@ from rokstad.gateway.offsets import (
     create_offset,
     measure_offset,
 )
+from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.link import MICROSECONDS
 
 # A slower reply bounds a clock too loosely, and is ignored.
@@ -99,6 +100,8 @@ class LinkTime:
         self._min_link_us = saved.min_link_us if saved else _NO_TIME
         # The greatest offset that a sensor has reported since the last vote.
         self._sensor_offset_us = _NO_TIME
+        # The sensors' continuations, while link time awaits a vote. Otherwise they only echo it.
+        self._sensors: dict[str, _Witness] = {}
         # Whether a vote was counted since `_continuous_since_us`.
         self._is_running = False
         self._read_us = self._continuous_since_us = self._vote_us = now_us
@@ -115,7 +118,7 @@ class LinkTime:
         self._min_link_us += max(0, min(interval_us, _MAX_POLL_INTERVAL_US))
         if not 0 <= interval_us <= _MAX_STALL_US:
             self._is_running, self._continuous_since_us = False, now_us
-            self._sensor_offset_us = _NO_TIME
+            self._sensor_offset_us, self._sensors = _NO_TIME, {}
         if not (self._anchor and self._is_running) or now_us - self._vote_us > _MAX_ISOLATION_US:
             return None
         return now_us + self._anchor.predict_offset(now_us)
@@ -127,9 +130,13 @@ class LinkTime:
         drift_us = self._anchor.bound_drift(self._vote_us - self._anchor.local_us)
         return min(self._anchor_error_us + drift_us, UNKNOWN_ERROR_US)
 
-    def record_sensor_time(self, link_us: int, *, now_us: int) -> None:
-        """Note that a sensor has samples up to `link_us`."""
-        self._sensor_offset_us = max(self._sensor_offset_us, link_us - now_us)
+    def record_sensor_time(self, name: str, time: SensorTime, *, now_us: int) -> None:
+        """Note the time in a subscription of the sensor `name`."""
+        if time.min_link_us > 0:
+            self._sensor_offset_us = max(self._sensor_offset_us, time.min_link_us - now_us)
+        is_needed = not self._is_running and len(self._sensors) < MAX_LINK_ADDRESSES
+        if is_needed and 0 <= time.error_us < UNKNOWN_ERROR_US:
+            self._sensors[name] = _Witness(create_offset(time.link_us - now_us, time.error_us), 0)
 
     def is_behind(self, sample: ClockSample) -> bool:
         """Return whether an established time is later, as after a pause of the gateway."""
@@ -197,11 +204,13 @@ class LinkTime:
         if has_quorum and (majority := _find_majority(clocks, len(voters)) or majority):
             self._follow_majority(majority, continued, len(clocks) - 1)
             self._complete_vote(samples.values())
-        elif witnesses := self._select_witnesses(clocks, continued, has_quorum=has_quorum):
+        elif witnesses := self._select_witnesses(
+            clocks, continued | self._select_sensors(), has_quorum=has_quorum
+        ):
             is_disputed = self._cover_witnesses(witnesses, clocks if has_quorum else {})
             # The other machines keep their own times while one disagrees.
             self._complete_vote(samples.values(), is_shared=not is_disputed)
-        self._sensor_offset_us = _NO_TIME
+        self._sensor_offset_us, self._sensors = _NO_TIME, {}
         if has_quorum or not self._is_running:
             self.problem = self._describe_problem(clocks, voters)[:MAX_PROBLEM_LENGTH]
 
@@ -216,6 +225,11 @@ class LinkTime:
                 self._anchor_error_us = majority.compute_error(own.offset.low_us)
                 return
         self._set_anchor(majority, 0)
+
+    def _select_sensors(self) -> dict[str, _Witness]:
+        """Return the two median sensors, so that a faulty one among many has no effect."""
+        items = sorted(self._sensors.items(), key=lambda item: item[1].offset.midpoint_us)
+        return dict(items[(len(items) - 1) // 2 :][:2])
 
     def _select_credible(self, offsets: Mapping[str, Offset]) -> dict[str, Offset]:
         """Omit the clocks that are behind a time which has certainly been reached."""
@@ -260,22 +274,23 @@ class LinkTime:
         self, witnesses: Collection[_Witness], clocks: Mapping[str, Offset]
     ) -> bool:
         """Take the earliest time, verified by any of `clocks`. Return whether one is later."""
-        earliest = min(each.offset for each in witnesses)
-        errors_us, dissent_us = [], 0
+        first = min((each.offset for each in witnesses), key=lambda each: each.high_us)
+        agreeing, dissent_us = [], 0
         for offset, error_us in witnesses:
-            if offset.compute_distance(earliest) <= _TOLERANCE_US:
-                errors_us.append(error_us)
+            if offset.compute_distance(first) <= _TOLERANCE_US:
+                agreeing.append((error_us + offset.compute_error(offset.midpoint_us), offset))
             else:
-                dissent_us = max(dissent_us, offset.high_us - earliest.low_us + error_us)
+                dissent_us = max(dissent_us, offset.high_us - first.low_us + error_us)
+        error_us, earliest = min(agreeing)
         # An agreeing continuation can stem from the gateway's own, so only a majority ends a doubt.
         is_near = self._is_near(earliest)
-        error_us = max(min(errors_us), dissent_us, self._anchor_error_us * is_near)
-        if error_us <= _TOLERANCE_US and (agreeing := _select_agreeing(clocks, earliest)):
-            self._set_anchor(compute_median_offset(agreeing.values()), 0)
+        error_us = max(error_us, dissent_us, self._anchor_error_us * is_near)
+        if error_us <= _TOLERANCE_US and (verifying := _select_agreeing(clocks, earliest)):
+            self._set_anchor(compute_median_offset(verifying.values()), 0)
         elif is_near:
             self._anchor_error_us = max(self._anchor_error_us, dissent_us)
         else:
-            self._set_anchor(earliest, error_us + earliest.compute_error(earliest.midpoint_us))
+            self._set_anchor(earliest, error_us)
         return dissent_us > 0
 
     def _is_near(self, offset: Offset) -> bool:

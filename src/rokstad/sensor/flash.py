@@ -248,8 +248,9 @@ class Flash:
         """Give the unstamped samples before `end` their local second plus `shift_seconds`."""
         self._time_error = time_error
         for run, has_lost_predecessor in self._list_unstamped_runs(end):
-            if has_lost_predecessor:
-                self.abandon_downtime()
+            if has_lost_predecessor and not self._head.abandoned_count:
+                # The gap before the run becomes OVERWRITTEN, not MISSING.
+                self._commit_head(self._head._replace(abandoned_count=1))
             if run.cell_count:
                 start = max(run.start + shift_seconds, self._head.previous_end)
                 count = max(run.start + shift_seconds + run.cell_count - start, 0)
@@ -268,22 +269,6 @@ class Flash:
         self._run_journal.append_record(_RUN_RECORD.pack(*run._replace(cell_count=count)))
         end, index = run.start + count, run.first_index + count
         self._commit_head(_Head(clock_id, end - shift_seconds, index, self._head.first_second, end))
-
-    def abandon_samples(self, end: int) -> None:
-        """Give up the unstamped samples before the second `end` of their clock.
-
-        All seconds in which they may have been taken become OVERWRITTEN.
-        """
-        if runs := [run for run, _ in self._list_unstamped_runs(end) if run.cell_count]:
-            head = self._skip_cells(runs[-1].end_index)
-            count = head.abandoned_count + sum(run.cell_count for run in runs)
-            self._commit_head(head._replace(abandoned_count=count))
-            self._run_journal.append_record(_RUN_RECORD.pack(_NO_SECOND, 0, runs[-1].end_index, 0))
-
-    def abandon_downtime(self) -> None:
-        """Make the gap before the open run OVERWRITTEN, not MISSING."""
-        if not self._head.abandoned_count:
-            self._commit_head(self._head._replace(abandoned_count=1))
 
     def get_oldest_second(self) -> int:
         """Return the second before which the ring has overwritten all. Requires `bounds`."""
