@@ -12,7 +12,8 @@ from rokstad.delivery.times import convert_to_datetime
 from rokstad.delivery.views import JsonFloat, convert_to_json_float
 from rokstad.edge.host import EdgeHost
 from rokstad.protocol.inventory import SensorInfo, is_in_service
-from rokstad.series.time_errors import clip_time_errors, convert_time_error, list_time_errors
+from rokstad.series.time_errors import convert_time_error, list_time_errors
+from rokstad.storage.time_errors import clip_time_errors
 
 
 class ReadingView(msgspec.Struct, kw_only=True):
