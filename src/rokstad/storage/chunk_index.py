@@ -6,7 +6,7 @@ operation decodes only the periods that it concerns.
 
 from array import array
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from operator import attrgetter
 
 import msgspec
@@ -37,11 +37,12 @@ class ChunkIndex:
     def find_row(self, key: str) -> ChunkRow | None:
         return self._decode_rows(find_key_periods(self.periods, key)).get(key)
 
-    def add_rows(self, added: Iterable[ChunkRow]) -> list[int]:
+    def add_rows(self, added: Sequence[ChunkRow]) -> list[int]:
         """Index `added`, oldest row first, and return the ids of the rows that are now obsolete."""
-        added = list(added)
-        starts = {get_period_start(header) for _, header in added}
-        starts.update(*(find_key_periods(self.periods, header.key) for _, header in added))
+        starts = set(self.periods)
+        if len(added) < len(starts):  # Otherwise decoding all of them is faster than searching.
+            starts = {get_period_start(header) for _, header in added}
+            starts.update(*(find_key_periods(self.periods, header.key) for _, header in added))
         rows, obsolete_ids = self._decode_rows(starts), []
         for row in added:
             previous = rows.setdefault(row[1].key, row)

@@ -35,6 +35,8 @@ _ALL_ADDRESSES = (1 << ADDRESS_MASK_BITS) - 1
 # A row of the index. Its times are offsets within the hour.
 _INDEX_ROW = struct.Struct("<qqhh")
 _INDEX_TYPE = np.dtype([("id", "<i8"), ("address_mask", "<i8"), ("start", "<i2"), ("end", "<i2")])
+# The marker and the length of a MessagePack array.
+_ARRAY_32_HEADER = struct.Struct(">cI")
 # The key, in place of an hour, of the index of a link's metadata entries.
 _METADATA: Final = None
 
@@ -74,7 +76,6 @@ Entry = BlockEntry | MetadataEntry | ChunkEntry
 
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(tuple[int, Entry])
-_chunk_row_decoder = msgspec.msgpack.Decoder(ChunkRow)
 
 
 class RecordLog:
@@ -96,7 +97,8 @@ class RecordLog:
     def replay_entries(self) -> Iterator[Entry]:
         """Index and yield every intact entry. Call this once, before any other method."""
         # By link: the encoded `ChunkRow`s, which are indexed in one call.
-        row_id, chunk_rows = 0, defaultdict[str, list[bytes]](list)
+        row_id, chunk_rows = 0, defaultdict[str, bytearray](bytearray)
+        chunk_counts = Counter[str]()
         for row_id, value in self.database.scan_rows():
             decoded = decode_entry(value)
             if decoded is None or decoded[0] != row_id:
@@ -104,12 +106,14 @@ class RecordLog:
                 self._released_ids.add_ids([row_id])
                 continue
             if isinstance(entry := decoded[1], ChunkEntry):
-                chunk_rows[entry.link].append(_encoder.encode((row_id, entry.chunk.header)))
+                _encoder.encode_into((row_id, entry.chunk.header), chunk_rows[entry.link], -1)
+                chunk_counts[entry.link] += 1
             else:
                 self._index_entry(row_id, entry, len(value))
             yield entry
-        for link, rows in chunk_rows.items():
-            self._index_chunks(link, list(map(_chunk_row_decoder.decode, rows)))
+        for link, count in chunk_counts.items():
+            data = _ARRAY_32_HEADER.pack(b"\xdd", count) + chunk_rows.pop(link)
+            self._index_chunks(link, msgspec.msgpack.decode(data, type=list[ChunkRow]))
         self._row_ids = itertools.count(row_id + 1)
 
     def append_entries(self, entries: Sequence[Entry]) -> None:
@@ -120,9 +124,15 @@ class RecordLog:
             for entry, row_id in zip(entries, self._row_ids, strict=False)
         ]
         self.database.change_rows(rows, [])
+        chunk_rows: dict[str, list[ChunkRow]] = defaultdict(list)
         with self._index_lock:
             for entry, (row_id, value) in zip(entries, rows, strict=True):
-                self._index_entry(row_id, entry, len(value))
+                if isinstance(entry, ChunkEntry):
+                    chunk_rows[entry.link].append((row_id, entry.chunk.header))
+                else:
+                    self._index_entry(row_id, entry, len(value))
+            for link, link_rows in chunk_rows.items():
+                self._index_chunks(link, link_rows)
 
     def get_last_metadata_id(self, link: str) -> int | None:
         """Return the id of the link's newest metadata entry."""
@@ -230,19 +240,16 @@ class RecordLog:
     def _get_index(self, link: str, hour: int | None) -> CompressedRows | None:
         return self._indexes.get(link, {}).get(hour)
 
-    def _index_entry(self, row_id: int, entry: Entry, byte_count: int) -> None:
+    def _index_entry(self, row_id: int, entry: BlockEntry | MetadataEntry, byte_count: int) -> None:
         hour: int | None
         if isinstance(entry, BlockEntry):
             batch, hour = entry.batch, entry.batch.hour
             start = batch.start - hour if batch.start > hour else 0
             end = batch.end - hour if batch.end - hour < HOUR_SECONDS else HOUR_SECONDS
             row = _INDEX_ROW.pack(row_id, batch.address_mask, start, end)
-        elif isinstance(entry, MetadataEntry):
+        else:
             self._metadata_bytes[entry.link] += byte_count
             hour, row = _METADATA, _INDEX_ROW.pack(row_id, 0, 0, 0)
-        else:
-            self._index_chunks(entry.link, [(row_id, entry.chunk.header)])
-            return
         indexes = self._indexes[entry.link]
         if hour not in indexes:
             indexes[hour] = CompressedRows(_INDEX_ROW.size)
