@@ -33,7 +33,8 @@ class EtcdBinary:
 
 def build_etcd_environment() -> dict[str, str]:
     """Return an environment without the caller's ETCD_* settings and proxies."""
-    environment = {"PATH": os.environ.get("PATH", os.defpath), "GOMAXPROCS": "2"}
+    # A second thread of Go's scheduler costs a third more CPU time, in wakeups that find no work.
+    environment = {"PATH": os.environ.get("PATH", os.defpath), "GOMAXPROCS": "1"}
     if platform.machine() in ("aarch64", "arm64"):
         environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # etcd 3.4 does not start without it.
     return environment
