@@ -22,12 +22,9 @@ _WRITE_HEDGE_SECONDS = 1.5
 _MAX_ATTEMPTS = 10
 _MAX_OUTSTANDING_PER_MEMBER = 2
 _ATTEMPT_TIMEOUT_SECONDS = 8.0
-_CLOSE_TIMEOUT_SECONDS = 0.1
 # Longer than the interval of any periodic call, since a TLS handshake costs as much as ten calls.
 _IDLE_CONNECTION_SECONDS = 60.0
 _GRPC_NOT_FOUND = 5
-# This call is a stream, which the gateway offers as a WebSocket.
-_RENEWAL_PATH = "lease/keepalive"
 # These calls have their intended effect if the lease or member does not exist.
 _DELETION_PATHS = ("lease/revoke", "cluster/member/remove")
 
@@ -85,8 +82,6 @@ class EtcdClient:
         # Slow requests are not cancelled, because that closes their connections. On a machine that
         # is short of CPU, the next TLS handshake would be cancelled too, indefinitely.
         self._outstanding: dict[str, set[asyncio.Task[_Response]]] = {}
-        # By URL: a stream of renewals with no outstanding request.
-        self._idle_streams: dict[str, aiohttp.ClientWebSocketResponse] = {}
 
     @cached_property
     def _http(self) -> aiohttp.ClientSession:
@@ -147,7 +142,7 @@ class EtcdClient:
 
     async def renew_lease(self, lease_id: int) -> EtcdVersion | None:
         """Return the version of the member that answered, or None if the lease has expired."""
-        result = (await self._post(_RENEWAL_PATH, {"ID": str(lease_id)})).result
+        result = (await self._post("lease/keepalive", {"ID": str(lease_id)})).result
         return result.header if result and result.ttl_seconds > 0 else None
 
     async def revoke_lease(self, lease_id: int) -> None:
@@ -212,28 +207,11 @@ class EtcdClient:
         url = f"{format_url(node.host, node.etcd_client_port)}/v3/{path}"
         try:
             async with asyncio.timeout(_ATTEMPT_TIMEOUT_SECONDS):
-                if path == _RENEWAL_PATH:
-                    return await self._exchange_messages(url, content)
                 reply = await self._http.post(url, data=content)
                 body = await reply.read()
             response = _decoder.decode(body)
-        except (aiohttp.ClientError, aiohttp.WSMessageTypeError, OSError, *DECODE_ERRORS) as error:
+        except (aiohttp.ClientError, OSError, *DECODE_ERRORS) as error:
             return _Response(error=f"{type(error).__name__}: {error}")
         if response.code == _GRPC_NOT_FOUND and path in _DELETION_PATHS:
             return _Response()
         return response if reply.ok else _Response(error=response.error or body)
-
-    async def _exchange_messages(self, url: str, content: bytes) -> _Response:
-        """A stream is reused only after a success, so a late reply answers no other request."""
-        stream = self._idle_streams.pop(url, None) or await self._http.ws_connect(
-            url, timeout=aiohttp.ClientWSTimeout(ws_close=_CLOSE_TIMEOUT_SECONDS)
-        )
-        try:
-            await stream.send_bytes(content)
-            response = _decoder.decode(await stream.receive_str())
-            if response.result:
-                self._idle_streams.setdefault(url, stream)
-            return response
-        finally:
-            if self._idle_streams.get(url) is not stream:
-                await stream.close()
