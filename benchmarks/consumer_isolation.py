@@ -31,7 +31,7 @@ from rokstad.processes import run_until_first_result, run_until_signal, wait_for
 from rokstad.protocol.inventory import assign_addresses
 from rokstad.simulation.field import create_field
 from rokstad.simulation.live.workers import build_link_configs
-from rokstad.web.api.limits import MAX_LARGE_QUERIES, MAX_STREAMS
+from rokstad.web.api.limits import MAX_LARGE_QUERIES, MAX_LARGE_STREAMS
 from tests.support.cluster import ProcessCluster
 from tests.support.preloaded import create_http_client
 
@@ -90,7 +90,7 @@ def run_queries(http: httpx.Client) -> None:
 def stall_consumers(http: httpx.Client) -> None:
     time.sleep(1)  # The node releases the slots of the previous phase.
     with contextlib.ExitStack() as stack:
-        for route in ["readings"] * MAX_LARGE_QUERIES + ["stream"] * MAX_STREAMS:
+        for route in ["readings"] * MAX_LARGE_QUERIES + ["stream"] * MAX_LARGE_STREAMS:
             request = http.stream("GET", f"/api/v1/{route}?link={LINK}&format=arrow")
             stack.enter_context(request).raise_for_status()
         time.sleep(_PHASE_SECONDS)

@@ -19,11 +19,13 @@ import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from fastapi import HTTPException
 
 from rokstad.client.failover import ResponseFile
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.errors import InvalidInputError
 from rokstad.web.api import limits
+from rokstad.web.api.admission import Admission
 from rokstad.web.auth.authentication import PUBLIC_PATHS
 from tests.support import preloaded
 from tests.support.cluster import ROKSTAD, run_command, wait_until
@@ -275,6 +277,16 @@ def test_limits_refuse_at_once_and_are_released(http):
         assert http.get("/api/v1/readings?sensor=a").status_code == 200
     with contextlib.ExitStack() as stack:
         wait_until(lambda: open_stream(stack) == 200)
+
+
+def test_only_streams_of_many_sensors_have_the_lower_limit():
+    admission = Admission(None)
+    with contextlib.ExitStack() as reservations:
+        for _ in range(limits.MAX_LARGE_STREAMS):
+            admission.admit_positions(reservations, limits.LARGE_STREAM_SENSORS + 1)
+        admission.admit_positions(reservations, limits.LARGE_STREAM_SENSORS)
+        with pytest.raises(HTTPException, match=r"429.*128 streams of many sensors"):
+            admission.admit_positions(reservations, limits.LARGE_STREAM_SENSORS + 1)
 
 
 def test_only_parquet_results_have_a_row_limit(tmp_path):
