@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from rokstad.drift.group import SHORT_ROW_SECONDS, SensorGroup
-from rokstad.drift.means import MeanTable
+from rokstad.drift.stored_means import load_tables
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, find_gaps, subtract_ranges
 from rokstad.protocol.records import Block, Record
@@ -66,6 +66,7 @@ class BlockIntake:
 
     def load_means(self, store: SeriesStore, covered: Coverage) -> None:
         """Fill the empty tables with the newest of the `covered` ranges of `store`."""
+        group_ends, loaded = dict[SensorGroup, int](), Coverage()
         for group, senders in self._senders.items():
             ends, sensors = self._ends[group], group.installations.sensors
             for sensor in sensors:
@@ -74,19 +75,17 @@ class BlockIntake:
             # The tables span at most this, so older gaps take no memory.
             span = (group.long.capacity + 1) * group.long.row_seconds
             start = max(ends) - span - group.short.capacity * group.short.row_seconds
-            recent = {
-                each.address: clip_ranges(covered.get(each.address, ()), start, MAX_SECOND)
-                for each in sensors
-            }
-            for address, ranges in recent.items():
-                self._installations[address].covered[:] = ranges
+            for address in (sensor.address for sensor in sensors):
+                loaded[address] = clip_ranges(covered.get(address, ()), start, MAX_SECOND)
+                self._installations[address].covered[:] = loaded[address]
             if end := max(ends):
                 senders.extend(
                     column
                     for column, sensor in enumerate(group.sensors)
                     if ends[column] and get_installed_range(sensor)[1] >= end
                 )
-                _load_tables(group, store, recent, end)
+                group_ends[group] = end
+        load_tables(group_ends, store, loaded)
 
     def find_missing_ranges(self, covered: Coverage) -> list[SensorRange]:
         """Return the address, start and end of the parts of `covered` that the tables lack."""
@@ -163,34 +162,3 @@ class BlockIntake:
 def _find_progress(ranges: Sequence[Range]) -> int:
     """A range that is shorter than a row, such as a critical sample, completes none."""
     return next((end for start, end in reversed(ranges) if end - start >= SHORT_ROW_SECONDS), 0)
-
-
-def _load_tables(group: SensorGroup, store: SeriesStore, covered: Coverage, end: int) -> None:
-    """Load the rows up to `end`. As in a running monitor, those before an outage outlast it."""
-    short, long = group.tables
-    for table in group.tables:
-        _load_table(table, group, store, covered, end)
-    start = end - short.capacity * short.row_seconds
-    earlier = [
-        row for row in long.rows[long.list_slots()].tolist() if row * long.row_seconds < start
-    ]
-    if earlier and 2 * len(short.list_slots()) < short.capacity:
-        _load_table(short, group, store, covered, min((earlier[-1] + 1) * long.row_seconds, start))
-
-
-def _load_table(
-    table: MeanTable, group: SensorGroup, store: SeriesStore, covered: Coverage, end: int
-) -> None:
-    rows = (end - 1) // table.row_seconds + np.arange(1 - table.capacity, 2)
-    edges, sensors = rows * table.row_seconds, group.installations.sensors
-    # The store may have blocks that are not yet committed, and would then count twice.
-    included = [
-        clip_ranges(covered.get(each.address, ()), *get_installed_range(each)) for each in sensors
-    ]
-    rollups = store.read_rollups(sensors, edges, included)
-    columns = [group.columns[sensor.address] for sensor in sensors]
-    means, counts = np.zeros(table.shape), np.zeros(table.shape, np.int64)
-    np.add.at(counts.T, columns, rollups.count)
-    weights = rollups.count / np.maximum(counts.T[columns], 1)
-    np.add.at(means.T, columns, np.where(rollups.count > 0, rollups.mean, 0.0) * weights)
-    table.load_means(int(rows[0]), means, counts)

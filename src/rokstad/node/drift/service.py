@@ -1,6 +1,5 @@
 """The owner's side of drift surveillance: a worker per owned link, and answers to other nodes."""
 
-import asyncio
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -19,6 +18,7 @@ from rokstad.drift.state import Acceptance, Departure
 from rokstad.drift.views import DepartureView
 from rokstad.errors import UnavailableError
 from rokstad.node.alarms.service import AlarmService
+from rokstad.node.drift.history_loader import HistoryLoader
 from rokstad.node.drift.worker import DriftWorker
 from rokstad.node.link_evaluation import LinkEvaluators
 from rokstad.ownership.data_plane_service import DataPlaneService
@@ -37,11 +37,11 @@ class DriftService:
         alarms: AlarmService,
         get_spool_status: Callable[[str], SpoolStatus | None] = lambda _: None,
     ) -> None:
-        self._context, load_lock = context, asyncio.Lock()
+        self._context, loader = context, HistoryLoader()
 
         def create_worker(owned: OwnedLink) -> DriftWorker:
             served = delivery.served.links[owned.link]
-            return DriftWorker(context, data_plane, alarms, served, load_lock, get_spool_status)
+            return DriftWorker(context, data_plane, alarms, served, loader, get_spool_status)
 
         self._evaluators = LinkEvaluators(context, data_plane, create_worker)
         alarms.watch_evaluators("drift", self._evaluators)

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable, Collection
+from functools import partial
 
 from rokstad.alarms.drift import list_acceptance_actions, list_drift_conditions
 from rokstad.configuration.sensor_changes import index_installations
@@ -22,6 +23,7 @@ from rokstad.drift.state import (
 )
 from rokstad.errors import UnavailableError
 from rokstad.node.alarms.service import AlarmService
+from rokstad.node.drift.history_loader import HistoryLoader
 from rokstad.node.link_evaluation import LinkEvaluator
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.edge_messages import SpoolStatus
@@ -53,13 +55,12 @@ class DriftWorker(LinkEvaluator):
         data_plane: DataPlaneService,
         alarms: AlarmService,
         served: ServedLink,
-        load_lock: asyncio.Lock,
+        loader: HistoryLoader,
         get_spool_status: Callable[[str], SpoolStatus | None] = lambda _: None,
     ) -> None:
-        """History is loaded under `load_lock`."""
         super().__init__(context, data_plane, served.owned, STATE_KEY)
         self.monitor: DriftMonitor | None = None
-        self._alarms, self._served, self._load_lock = alarms, served, load_lock
+        self._alarms, self._served, self._loader = alarms, served, loader
         # The installations of ended sensors, by address, and the inventory that has them.
         self._installations: dict[int, list[SensorInfo]] = {}
         self._inventory, self._get_spool_status = context.configuration.links, get_spool_status
@@ -106,7 +107,7 @@ class DriftWorker(LinkEvaluator):
     async def _evaluate_readings(self) -> bool:
         sensors, monitor = self._get_sensors(), self.monitor
         if monitor is None or sensors != self._sensors:
-            async with self._load_lock, self._checkpoint.lock:
+            async with self._loader.take_turn(), self._checkpoint.lock:
                 retained = monitor.list_retained_references() if monitor else self._retained
                 monitor = DriftMonitor(sensors, (self.monitor or self).departures, retained)
                 covered = find_series_coverage(self.owned.sensors, copy_summary(self.owned.summary))
@@ -114,7 +115,7 @@ class DriftWorker(LinkEvaluator):
                     covered = subtract_coverage(
                         covered, {key: [(end, MAX_SECOND)] for key in covered}
                     )
-                await asyncio.to_thread(monitor.load_history, self.feed.store, covered)
+                await self._loader.run_load(partial(monitor.load_history, self.feed.store, covered))
                 self.monitor = monitor
         self._sensors = sensors
         if (position := get_replay_position(self.owned.summary)) is not None:
