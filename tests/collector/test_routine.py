@@ -36,7 +36,7 @@ def test_both_paths_send_the_same_beacons_and_store_the_same_blocks(case, monkey
     actual = collect_link(CASES[case])
     assert sum(map(bool, records)) > len(actual.blocks) / 4
     assert None in records
-    monkeypatch.setattr(Scheduler, "is_routine", lambda *_: False)
+    monkeypatch.setattr(Scheduler, "_is_routine", lambda *_: False)
     expected = collect_link(CASES[case])
     assert (actual.beacons, actual.blocks) == (expected.beacons, expected.blocks)
     assert actual.collector.get_status() == expected.collector.get_status()

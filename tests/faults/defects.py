@@ -49,7 +49,7 @@ def settle_changes_early() -> None:
 
 def skip_tag_check() -> None:
     """The first candidate of every block is accepted."""
-    Decoder._verify_symbols = lambda *_arguments: True
+    Decoder.verify_symbols = lambda *_arguments: True
 
 
 def swap_delivered_readings() -> None:

@@ -7,8 +7,8 @@ of increments can be combined with the syndrome.
 """
 
 from functools import lru_cache
+from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from rokstad.arrays import ByteArray, IntArray, inline_kernel, kernel
@@ -52,7 +52,7 @@ def get_cumulative_weights(length: int, profile: int) -> IntArray:
     return weights
 
 
-class Layout(msgspec.Struct, frozen=True, gc=False):
+class Layout(NamedTuple):
     """How the `bit_count` bits of a lane are distributed over a block.
 
     `paced_bits` of them follow the activity, at `activity_weight / WEIGHT_UNIT` bits per bit, so

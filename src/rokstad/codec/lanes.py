@@ -4,29 +4,29 @@ from functools import cache
 
 import numpy as np
 
-from rokstad.arrays import IntArray, inline_kernel, kernel
+from rokstad.arrays import ByteArray, IntArray, inline_kernel, kernel
 from rokstad.codec.hash_tree import Layout, count_symbol_bits, get_targets
 
 # Fields of increments[lane - 1, symbol]. Only the low BIT_COUNT bits of BITS belong to the symbol.
 BIT_COUNT, BITS = range(2)
-_WORD_BYTES = 8
+WORD_BYTES = 8
 
 
 @inline_kernel
-def read_word(lane: bytes, position: int) -> int:
+def read_word(lane: ByteArray, position: int) -> int:
     """Return at least 32 bits of a padded `lane`, from bit `position` on."""
     word = 0
-    for index in range(_WORD_BYTES):
-        word |= lane[np.uint64((position >> 3) + index)] << 8 * index
+    for index in range(WORD_BYTES):
+        word |= np.int64(lane[np.uint64((position >> 3) + index)]).item() << 8 * index
     return word >> (position & 7)
 
 
-def _pad_lane(bits: int, bit_count: int) -> bytes:
-    return bits.to_bytes(bit_count // 8 + _WORD_BYTES, "little")
+def _pad_lane(bits: int, bit_count: int) -> ByteArray:
+    return np.frombuffer(bytearray(bits.to_bytes(bit_count // 8 + WORD_BYTES, "little")), np.uint8)
 
 
 @kernel
-def _split_bits(lane: bytes, targets: IntArray) -> IntArray:
+def _split_bits(lane: ByteArray, targets: IntArray) -> IntArray:
     fields = np.zeros((1, targets.size, 2), np.int64)
     position = 0
     for index in range(targets.size):
@@ -37,7 +37,8 @@ def _split_bits(lane: bytes, targets: IntArray) -> IntArray:
 
 
 @cache
-def _get_no_increments(length: int) -> IntArray:
+def get_no_increments(length: int) -> IntArray:
+    """Return the `increments` of a block that has only its syndrome."""
     return np.empty((0, length, 2), np.int64)
 
 
@@ -50,7 +51,7 @@ class Lanes:
         self.layout, self.bit_count = layout, layout.bit_count
         self.targets = get_targets(length, layout.bit_count, layout.profile)
         self.syndrome = _pad_lane(syndrome, layout.bit_count)
-        self.increments = _get_no_increments(length)
+        self.increments = get_no_increments(length)
 
     def add_increment(self, bits: int, bit_count: int, profile: int) -> None:
         """Append the next lane."""

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from rokstad.arrays import (
+    ByteArray,
     Float32Array,
     FloatArray,
     FloatMatrix,
@@ -54,7 +55,7 @@ _MAX_UNAIDED_MARKER_COST = 11.5
 
 
 @compiled_struct
-class _Workspace:
+class Workspace:
     """The expanded nodes of a search, and its queue."""
 
     nodes: FloatMatrix
@@ -147,8 +148,8 @@ def _locate_on_path(
 
 
 @allocation_free_kernel
-def _search(
-    syndrome: bytes,
+def search_tree(
+    syndrome: ByteArray,
     targets: IntArray,
     activity_weight: int,
     paced_bits: int,
@@ -159,8 +160,9 @@ def _search(
     is_resumed: bool,
     node_limit: int,
     symbols: IntArray,
-    workspace: _Workspace,
+    workspace: Workspace,
 ) -> tuple[bool, int]:
+    """Fill `symbols` with the next candidate. Return whether there is one, and the nodes taken."""
     sides, parameters = prediction.side, prediction.parameters
     nodes, links, entries = workspace.nodes, workspace.links, workspace.entries
     table, is_regression = prediction.tables[prediction.shape], prediction.is_regression
@@ -266,8 +268,13 @@ def _search(
 
 
 @cache
-def _get_workspace(_thread_id: int) -> _Workspace:
-    return _Workspace()
+def _create_workspace(_thread_id: int) -> Workspace:
+    return Workspace()
+
+
+def get_workspace() -> Workspace:
+    """Return the memory that the searches of this thread share."""
+    return _create_workspace(threading.get_ident())
 
 
 class Search(msgspec.Struct, gc=False):
@@ -288,11 +295,11 @@ class Search(msgspec.Struct, gc=False):
         if len(lanes.targets) != length or length == 0:
             raise ValueError(f"expected lanes of {length} symbols, got {len(lanes.targets)}")
         symbols = np.empty(length, np.int64)
-        is_found, node_count = _search(
+        is_found, node_count = search_tree(
             lanes.syndrome, lanes.targets, lanes.layout.activity_weight, lanes.layout.paced_bits,
             lanes.increments, lanes.bit_count, self.seed, prediction, self.node_count > 0,
             min(self.node_limit, MAX_NODES) - self.node_count, symbols,
-            _get_workspace(threading.get_ident()),
+            get_workspace(),
         )  # fmt: skip
         self.node_count += node_count
         return symbols if is_found else None

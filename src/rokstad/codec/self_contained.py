@@ -17,9 +17,10 @@ _DIFFERENCES = -1
 
 
 @kernel
-def _code_block(
+def code_block(
     symbols: IntArray, previous: int, data: ByteArray, header: int, is_decoding: bool
 ) -> int:
+    """Decode `data` into zero `symbols`, or encode them there and return the size."""
     coder = np.empty(CODER_SIZE, np.int64)
     start_coder(coder, data, is_decoding)
     if code_bits(coder, data, int(header != _DIFFERENCES), np.int64(1).item()):
@@ -37,7 +38,7 @@ def encode_block(symbols: IntArray, previous: int = MISSING) -> bytes:
     linear = choose_header(np.append(previous, symbols))
     data = np.empty(_MAX_TRIAL_BYTES_PER_SYMBOL * (len(symbols) + 1), np.uint8)
     codes = (
-        data[: _code_block(symbols.copy(), previous, data, header, False)].tobytes()
+        data[: code_block(symbols.copy(), previous, data, header, False)].tobytes()
         for header in (_DIFFERENCES, linear, linear | 1)
     )
     return min(codes, key=len)
@@ -46,5 +47,5 @@ def encode_block(symbols: IntArray, previous: int = MISSING) -> bytes:
 def decode_block(code: bytes, length: int, previous: int = MISSING) -> IntArray:
     """Return `length` unverified symbols. Every byte string decodes to some block."""
     symbols = np.zeros(length, np.int64)
-    _code_block(symbols, previous, np.frombuffer(bytearray(code), np.uint8), 0, True)
+    code_block(symbols, previous, np.frombuffer(bytearray(code), np.uint8), 0, True)
     return symbols

@@ -5,7 +5,7 @@ from collections import Counter
 
 import msgspec
 
-from rokstad.arrays import IntArray
+from rokstad.arrays import IntArray, shared_function
 from rokstad.codec.lanes import Lanes
 from rokstad.codec.path_model import Prediction
 from rokstad.codec.search import Search
@@ -18,12 +18,20 @@ from rokstad.prediction.group import Group
 from rokstad.prediction.sensor_model import compute_entropies
 from rokstad.protocol import uplink
 from rokstad.protocol.bodies import decode_body
-from rokstad.protocol.rates import Mode
+from rokstad.protocol.rates import Mode, Rate
 
 # A search's node limit grows with the block up to this length.
 _MAX_BUDGETED_SYMBOLS = 200
 # A quick search is repeated once new neighbours are worth this much.
 _MIN_GAIN_BITS = 8.0
+
+
+@shared_function
+def get_node_limit(length: int, has_heavy_tails: bool, is_thorough: bool) -> int:
+    """Return the nodes that a search for `length` symbols may visit."""
+    node_limit = tuning.THOROUGH_SEARCH_NODES if is_thorough else tuning.QUICK_SEARCH_NODES
+    # An outlier makes the true path look bad for many symbols.
+    return node_limit * (1 + has_heavy_tails) * min(length, _MAX_BUDGETED_SYMBOLS)
 
 
 class Decoder(msgspec.Struct):
@@ -54,7 +62,7 @@ class Decoder(msgspec.Struct):
         """Return the symbols of a complete body, if they match its tag."""
         body, length = bytes(reception.body), block.end - block.start
         symbols = decode_body(body, length, interval_seconds, reception.previous)
-        if self._verify_symbols(block, reception, symbols):
+        if self._verify_reception(block, reception, symbols):
             return symbols
         reception.rejected.append(symbols.tobytes())
         return None
@@ -74,16 +82,13 @@ class Decoder(msgspec.Struct):
                 return None
             reception.searched_entropy = entropy
         reception.is_searched = True
-        node_limit = tuning.THOROUGH_SEARCH_NODES if is_thorough else tuning.QUICK_SEARCH_NODES
-        # An outlier makes the true path look bad for many symbols.
-        node_limit *= 1 + group.has_heavy_tails
-        node_limit *= min(block.end - block.start, _MAX_BUDGETED_SYMBOLS)
+        node_limit = get_node_limit(block.end - block.start, group.has_heavy_tails, is_thorough)
         search, result = Search(lanes, prediction, reception.seed, node_limit), None
         max_tests = len(reception.rejected) + (tuning.THOROUGH_SEARCH_TESTS if is_thorough else 1)
         while (symbols := search.find_candidate()) is not None:
             if reception.rejected and symbols.tobytes() in reception.rejected:
                 continue
-            if self._verify_symbols(block, reception, symbols):
+            if self._verify_reception(block, reception, symbols):
                 result = symbols
                 break
             reception.rejected.append(symbols.tobytes())
@@ -93,9 +98,17 @@ class Decoder(msgspec.Struct):
         self.counters["search_nodes"] += search.node_count
         return result
 
-    def _verify_symbols(self, block: BlockId, reception: Reception, symbols: IntArray) -> bool:
-        coding = reception.coding
-        tag = uplink.compute_block_tag(
-            reception.identity, block.start, symbols, reception.rate, reception.trailer
-        )
-        return self.check_tag(coding.mode, coding.tag_bits, tag, reception.tag)
+    def verify_symbols(
+        self, identity: uplink.Identity, start: int, symbols: IntArray, rate: Rate, tag: int,
+        trailer: uplink.Trailer | None = None,
+    ) -> bool:  # fmt: skip
+        """Return whether `symbols` match `tag`. The caller has asked `can_test`."""
+        assert rate.coding is not None
+        expected = uplink.compute_block_tag(identity, start, symbols, rate, trailer)
+        return self.check_tag(rate.coding.mode, rate.coding.tag_bits, expected, tag)
+
+    def _verify_reception(self, block: BlockId, reception: Reception, symbols: IntArray) -> bool:
+        return self.verify_symbols(
+            reception.identity, block.start, symbols, reception.rate, reception.tag,
+            reception.trailer,
+        )  # fmt: skip

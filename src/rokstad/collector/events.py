@@ -50,6 +50,8 @@ class Slot(_Event, frozen=True):
     grant: Grant | None = None
     sampled_until: int | None = None
     predecessor_seconds: int = 0
+    # Whether its sensor will have no new request if the block decodes. See `RoutinePath`.
+    is_routine: bool = False
 
 
 class SyndromeProgress(_Event, frozen=True):

@@ -180,7 +180,7 @@ class LinkCollector:
             frame_seconds=self._memory.frame_seconds, second=second,
         )  # fmt: skip
         self._routine = RoutinePath(
-            self.receiver, self.scheduler, self.rate_controller, side_information,
+            self.receiver, decoder, self.scheduler, self.rate_controller, side_information,
             self._statistics, self._envelopes.detector, self._airtime,
         )  # fmt: skip
         self._devices = DeviceTracker(
@@ -363,18 +363,17 @@ class LinkCollector:
                 if not isinstance(alert, events.AlertVerified):
                     statistics.record_packet("malformed", payload)
         for slot in sorted(slots, key=lambda each: each.block or ()):
-            payloads = matched.get(slot.starts_us[0], [])
-            if slot.starts_us[-1] != slot.starts_us[0]:
-                payloads = [each for at in set(slot.starts_us) for each in matched.get(at, ())]
-            elif (
-                len(payloads) == 1
-                and slot.block
-                and scheduler.is_routine(slot)
+            # An earlier slot of this second may have changed the sensor.
+            if (
+                slot.is_routine
+                and len(payloads := matched.get(slot.starts_us[0], [])) == 1
+                and slot.address not in self._sensors.changed
                 and not self._devices.is_held(slot.address)
-                and (record := self._routine.receive_block(slot.block, slot, payloads[0]))
+                and (record := self._routine.receive_block(slot, payloads[0]))
             ):
                 self._records.append(record)
                 continue
+            payloads = [each for at in set(slot.starts_us) for each in matched.get(at, ())]
             size = len(payloads[0]) if payloads else 0
             if slot.grant and self._sensors.rows[slot.address].has_second_device:
                 if device := self._others.find_device(slot.grant):

@@ -51,8 +51,7 @@ class RateController:
             each.kind.bias_group: each.kind for each in self._costs if each.kind.bias_group
         }
         prices = Prices(config.budget, len(series), self._grid.block_length)
-        is_inherited = [entry.active.coding is not None for entry in table.entries]
-        self._reviewer = RateReviewer(risk, self._costs, prices, layout, is_inherited)
+        self._reviewer = RateReviewer(risk, self._costs, prices, layout, table)
         self._planner = GrantPlanner(self._costs, side_information, risk, prices)
         self.learner = CostLearner(self._costs, self._reviewer)
         # None until the alarms have stated them. Until then, every sensor keeps its own.

@@ -6,11 +6,12 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import astuple
 
-from rokstad.arrays import FloatArray, FloatMatrix, allocation_free_kernel, shared_function
+from rokstad.arrays import FloatArray, FloatMatrix, IntMatrix, allocation_free_kernel
 from rokstad.codec.hash_tree import SCALED_PROFILE_COUNT, WEIGHT_UNIT
 from rokstad.collector import tuning
 from rokstad.collector.cost_history import SensorCosts
 from rokstad.collector.prices import Prices
+from rokstad.collector.rate_table import RateTable, load_coding
 from rokstad.collector.risk import RiskBudget
 from rokstad.collector.sizing import (
     Demand,
@@ -20,7 +21,7 @@ from rokstad.collector.sizing import (
     get_profile_shares,
 )
 from rokstad.collector.standing_grants import StandingLayout
-from rokstad.protocol.rates import Coding, Mode, Rate, StandingGrant
+from rokstad.protocol.rates import Coding, CodingFields, Mode, Rate, StandingGrant
 from rokstad.protocol.uplink import count_syndrome_bits
 from rokstad.structs import compiled_struct
 
@@ -58,19 +59,6 @@ Choice = tuple[Coding | None, StandingGrant | None]
 _SELF_CONTAINED, _SYNDROME = Mode.SELF_CONTAINED.value, Mode.SYNDROME.value
 _NO_ENTROPIES = np.empty(0)
 
-shared_function(count_syndrome_bits)
-
-
-class _Coding(NamedTuple):
-    """The fields of a `Coding`, which are all zero for none."""
-
-    mode: int
-    size: int
-    tag_bits: int
-    profile: int
-    activity_weight: int
-    activity_offset: int
-
 
 class _Grant(NamedTuple):
     """The fields of a `StandingGrant`, which are all zero for none."""
@@ -103,7 +91,7 @@ class _Review:
 
 @compiled_struct
 class RateReviewer:
-    """The rate decisions of one link. `is_inherited` marks the rates of an earlier owner."""
+    """The rate decisions of one link. The initial codings of `table` are inherited."""
 
     _risk: RiskBudget
     _prices: Prices
@@ -111,6 +99,7 @@ class RateReviewer:
     _costs: list[SensorCosts]
     _reviews: list[_Review]
     _layout: StandingLayout
+    _codings: IntMatrix
     _length: int
     # The arguments of `fill_penalties`, for the sensor under review.
     _profile_shares: FloatMatrix
@@ -122,11 +111,14 @@ class RateReviewer:
         costs: list[SensorCosts],
         prices: Prices,
         layout: StandingLayout,
-        is_inherited: list[bool],
+        table: RateTable,
     ) -> None:
         self._risk, self._costs, self._prices, self._layout = risk, costs, prices, layout
         self._length = costs[0].kind.block_length
-        self._reviews = [_Review(_TRUSTED_BLOCKS * each) for each in is_inherited]
+        self._reviews = [
+            _Review(_TRUSTED_BLOCKS * bool(each.active.coding)) for each in table.entries
+        ]
+        self._codings = table.codings
         self._profile_shares = get_profile_shares(self._length)
         self._penalties = np.zeros((2, SCALED_PROFILE_COUNT))
 
@@ -166,7 +158,6 @@ class RateReviewer:
         """
         is_changed, coding, grant = self._choose_rate(
             address,
-            (rate.coding.mode.value, *astuple(rate.coding)[1:]) if rate.coding else (0,) * 6,
             astuple(rate.grant) if rate.grant else (0,) * 3,
             _NO_ENTROPIES if entropies is None else entropies,
             airtime_price,
@@ -177,12 +168,12 @@ class RateReviewer:
 
     @allocation_free_kernel
     def _choose_rate(
-        self, address: int, coding_fields: tuple[int, ...], grant_fields: tuple[int, ...],
+        self, address: int, grant_fields: tuple[int, ...],
         entropies: FloatArray, airtime_price: float,
     ) -> tuple[bool, tuple[int, ...], tuple[int, ...]]:  # fmt: skip
         """Return whether to change the rate, and the fields of the best coding and grant."""
         costs, review = self._costs[address], self._reviews[address]
-        current, current_grant = _Coding(*coding_fields), _Grant(*grant_fields)
+        current, current_grant = load_coding(self._codings, address), _Grant(*grant_fields)
         cost_model = _CostModel(math.nan, 0.0)
         if len(entropies):
             cost_model = self._create_cost_model(costs, entropies)
@@ -212,7 +203,7 @@ class RateReviewer:
             review.regret_bits = 0.0
         return is_changed, best[:], grant[:]
 
-    def _get_use(self, costs: SensorCosts, coding: _Coding) -> Demand:
+    def _get_use(self, costs: SensorCosts, coding: CodingFields) -> Demand:
         """Return the law of the bits after the tag that a standing grant must hold."""
         if coding.mode == _SELF_CONTAINED:
             use = self._prices.get_message_use(costs, self._length)
@@ -290,8 +281,10 @@ class RateReviewer:
 
     def _find_best_coding(
         self, costs: SensorCosts, cost_model: _CostModel
-    ) -> tuple[_Coding, float]:
-        message = _Coding(_SELF_CONTAINED, 0, self._risk.get_tag_bits(_SELF_CONTAINED), 0, 0, 0)
+    ) -> tuple[CodingFields, float]:
+        message = CodingFields(
+            _SELF_CONTAINED, 0, self._risk.get_tag_bits(_SELF_CONTAINED), 0, 0, 0
+        )
         message_cost = self._estimate_cost(costs, message, cost_model)
         if math.isnan(cost_model.cost_bits):
             return message, message_cost
@@ -304,13 +297,15 @@ class RateReviewer:
         bit_count = demand.get_best_bits(self._prices.retry_bits) + self._penalties[1, profile]
         bit_count -= costs.kind.announced_bias
         offset = round(bit_count - weight / WEIGHT_UNIT * costs.mean_activity)
-        syndrome = _Coding(
+        syndrome = CodingFields(
             _SYNDROME, 0, self._risk.get_tag_bits(_SYNDROME), profile, weight, offset
         )
         cost = self._estimate_cost(costs, syndrome, cost_model)
         return (syndrome, cost) if cost < message_cost else (message, message_cost)
 
-    def _estimate_cost(self, costs: SensorCosts, coding: _Coding, cost_model: _CostModel) -> float:
+    def _estimate_cost(
+        self, costs: SensorCosts, coding: CodingFields, cost_model: _CostModel
+    ) -> float:
         """Return the expected bits of a block in a standing grant, with its retries."""
         prices, weight = self._prices, coding.activity_weight
         message_bits = 2 + coding.tag_bits + costs.estimate_mean_body_bits()

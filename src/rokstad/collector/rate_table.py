@@ -20,13 +20,15 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
+from rokstad.arrays import IntArray, inline_kernel
 from rokstad.protocol import reports
 from rokstad.protocol.beacon import RateCommand
 from rokstad.protocol.rates import (
     INITIAL_RATE,
     Coding,
+    CodingFields,
     Epoch,
     Limits,
     Rate,
@@ -35,6 +37,7 @@ from rokstad.protocol.rates import (
 )
 from rokstad.protocol.records import LinkSummary, RateRecord, Revision
 from rokstad.protocol.streams import StreamHeader
+from rokstad.protocol.uplink import get_version_bit
 
 
 class RateState(enum.Enum):
@@ -101,11 +104,19 @@ class RateEntry:
         return [self.active, self.pending] if self.pending and is_commanded else [self.active]
 
 
+@inline_kernel
+def load_coding(codings: IntArray, address: int) -> CodingFields:
+    """Return an active coding from `RateTable.codings`."""
+    row = codings[address]
+    return CodingFields(row[0], row[1], row[2], row[3], row[4], row[5])
+
+
 class RateTable:
     """The rates of one link, as its owner knows them.
 
     For kernels, `cells` [address, rate, (start_ms, size)] repeats the standing grants of the active
     and the pending rate, with zeros for none, and `has_unknown_cells` that property of each entry.
+    `codings` [address, field] has the active rate's `CodingFields`, and then its version bit.
     """
 
     def __init__(
@@ -122,6 +133,7 @@ class RateTable:
         state = RateState.STABLE if is_complete else RateState.UNKNOWN
         self.entries = [RateEntry(state) for _ in range(sensor_count)]
         self.cells = np.zeros((sensor_count, 2, 2), np.int64)
+        self.codings = np.zeros((sensor_count, len(CodingFields._fields) + 1), np.int64)
         # The addresses whose next block may have no standing grant.
         self.polled_addresses: set[int] = set()
         self.has_unknown_cells = np.zeros(sensor_count, np.bool_)
@@ -217,6 +229,8 @@ class RateTable:
     def _update_cells(self, address: int) -> None:
         entry = self.entries[address]
         self.has_unknown_cells[address] = entry.has_unknown_cell
+        self.codings[address, :-1] = astuple(entry.active.coding) if entry.active.coding else 0
+        self.codings[address, -1] = get_version_bit(entry.active.version)
         is_polled = entry.pending or not entry.active.grant
         (self.polled_addresses.add if is_polled else self.polled_addresses.discard)(address)
         grants = (rate and rate.grant for rate in (entry.active, entry.pending))

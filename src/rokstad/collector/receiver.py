@@ -10,9 +10,8 @@ from rokstad.codec.quantizer import MISSING
 from rokstad.collector import events, tuning
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import BlockId, ReceiverEvent, Refusal, Slot
-from rokstad.collector.grants import LITERAL_BITS
 from rokstad.collector.rate_table import RateEntry, RateState
-from rokstad.collector.reception import Reception
+from rokstad.collector.reception import Reception, get_continuation_size
 from rokstad.collector.side_information import SideInformation
 from rokstad.collector.statistics import LinkStatistics
 from rokstad.prediction.group import Group
@@ -76,29 +75,12 @@ class Receiver:
         self._updated_groups: set[Group] = set()
         # By address: the packets that wait until the sensor has stated its rate.
         self._held_packets: dict[int, list[tuple[Slot, bytes]]] = {}
-        # The last result of `attempt_block`, and its slot.
-        self._attempt: tuple[Slot, Reception] | None = None
+        # The arguments of the last `record_attempt`.
+        self._attempt: tuple[Slot | None, list[bytes]] = None, []
 
-    def attempt_block(self, block: BlockId, slot: Slot, payload: bytes) -> Reception | None:
-        """Try once to decode the packet of a standing grant, unless it may be no block.
-
-        If the caller does not take the result, `receive_slot` must follow, which continues it.
-        """
-        address = slot.address
-        if not 1 < len(payload) <= slot.size or reports.read_alert_address(payload) in (
-            address,
-            reports.get_restart_prefix(address),
-        ):
-            return None
-        try:
-            rate = self._match_rate(address, payload)
-            reception = self._create_standing_reception(block, rate, payload) if rate else None
-        except MalformedPacketError:
-            return None
-        if reception:
-            self._attempt = slot, reception
-            self._find_symbols(block, reception)
-        return reception
+    def record_attempt(self, slot: Slot, rejected: list[bytes]) -> None:
+        """Note that the packet of the next `slot` has failed once, with the `rejected` symbols."""
+        self._attempt = slot, rejected
 
     def receive_slot(self, slot: Slot, payloads: Sequence[bytes]) -> Iterator[ReceiverEvent]:
         """Process the distinct `payloads` that arrived in `slot`."""
@@ -300,27 +282,20 @@ class Receiver:
         self._statistics.record_packet(_STANDING_PURPOSES[rate.coding.mode], payload)
         if block is None:
             return
-        attempted = self._attempt[1] if self._attempt and self._attempt[0] is slot else None
-        if not (reception := attempted or self._create_standing_reception(block, rate, payload)):
-            yield from self._report_progress(block)
-            return
-        self._start_reception(block, reception, rate, len(payload))
-        yield from (self._report_attempt if attempted else self._decode_block)(block, slot)
-        if block in self._transfers:
-            yield events.PacketRefused(slot.address, Refusal.UNVERIFIED_RATE)
-
-    def _create_standing_reception(
-        self, block: BlockId, rate: Rate, payload: bytes
-    ) -> Reception | None:
-        """Return None for a message whose previous symbol is unknown."""
-        if rate.coding is None:
-            return None
         previous = self._get_previous(block) if rate.coding.mode == Mode.SELF_CONTAINED else MISSING
         if previous is None:
-            return None
-        reception = Reception(block, self.get_identity(block.address), rate, payload, previous)
+            yield from self._report_progress(block)
+            return
+        reception = Reception(block, self.get_identity(slot.address), rate, payload, previous)
         reception.sensor_rate = rate
-        return reception
+        self._start_reception(block, reception, rate, len(payload))
+        if slot is self._attempt[0]:
+            reception.is_searched, reception.rejected = True, self._attempt[1]
+            yield from self._report_attempt(block, slot)
+        else:
+            yield from self._decode_block(block, slot)
+        if block in self._transfers:
+            yield events.PacketRefused(slot.address, Refusal.UNVERIFIED_RATE)
 
     def _get_previous(self, block: BlockId) -> int | None:
         """Return the symbol from which a message continues, if it is known. A list needs none."""
@@ -427,7 +402,7 @@ class Receiver:
         if reception.symbols is not None:
             reception.group, reception.index = self._side_information.find_group(block)
             has_literal = reception.previous == MISSING and interval == 1
-            reception.body_size = max(len(reception.body) - has_literal * LITERAL_BITS // 8, 0)
+            reception.body_size = get_continuation_size(len(reception.body), has_literal)
 
     def _search_block(self, block: BlockId, *, is_thorough: bool) -> events.BlockDecoded | None:
         reception = self._receptions[block]

@@ -2,19 +2,32 @@
 
 import math
 
-from rokstad.arrays import IntArray
+from rokstad.arrays import IntArray, shared_function
 from rokstad.codec.lanes import Lanes
 from rokstad.codec.path_model import Prediction
 from rokstad.codec.quantizer import MISSING
 from rokstad.collector.events import BlockId
+from rokstad.collector.grants import LITERAL_BITS
 from rokstad.prediction.group import Group
 from rokstad.protocol import uplink
 from rokstad.protocol.bits import MalformedPacketError
 from rokstad.protocol.bodies import get_max_body_size
 from rokstad.protocol.grants import Grant, GrantKind
 from rokstad.protocol.ranges import Range, subtract_ranges
-from rokstad.protocol.rates import Mode, Rate
+from rokstad.protocol.rates import Coding, CodingFields, Mode, Rate
 from rokstad.protocol.reports import StreamReport
+
+
+@shared_function
+def is_cut(coding: Coding | CodingFields, size: int, max_size: int) -> bool:
+    """Return whether a syndrome that its sensor sizes may have been cut to its grant."""
+    return coding.activity_weight > 0 and size == max_size
+
+
+@shared_function
+def get_continuation_size(body_size: int, has_literal: bool) -> int:
+    """Return the size that a body would have if it continued from the symbol before it."""
+    return max(body_size - has_literal * LITERAL_BITS // 8, 0)
 
 
 class Reception:
@@ -45,7 +58,7 @@ class Reception:
         assert coding is not None
         self.identity, self.rate, self.coding, self.previous = identity, rate, coding, previous
         self.trailer, max_size = trailer, rate.grant.size if rate.grant else coding.size
-        self.is_truncated = coding.activity_weight > 0 and len(payload) == max_size
+        self.is_truncated = is_cut(coding, len(payload), max_size)
         self.missing: list[Range] = []
         # The candidates that did not match the tag.
         self.rejected: list[bytes] = []

@@ -212,29 +212,31 @@ class Scheduler:
         return slots
 
     def _create_standing_slot(self, row: SensorRow, second: int, search_second: int) -> Slot | None:
-        starts, size, start = [], 0, second + 1 - self._grid.block_length
-        for rate in row.rate.list_accepted_rates():
-            if rate.grant:
-                starts.append(self._airtime.get_standing_start(second, rate.grant))
-                size = max(size, rate.grant.size)
-        is_open = row.blocks and any(each.start <= second < each.end for each in row.blocks)
-        is_needed = not is_open and row.series.find_unknown(start, second + 1)
-        block = BlockId(second + 1, row.address, start) if is_needed else None
-        return Slot(row.address, starts, size, block, search_second) if starts else None
+        address, start = row.address, second + 1 - self._grid.block_length
+        block: BlockId | None = BlockId(second + 1, address, start)
+        if (grant := row.rate.active.grant) and self._is_routine(row, start, second + 1):
+            start_us = self._airtime.get_standing_start(second, grant)
+            return Slot(address, [start_us], grant.size, block, search_second, is_routine=True)
+        if not (grants := [rate.grant for rate in row.rate.list_accepted_rates() if rate.grant]):
+            return None
+        is_open = any(each.start <= second < each.end for each in row.blocks)
+        if is_open or not row.series.find_unknown(start, second + 1):
+            block = None
+        starts = [self._airtime.get_standing_start(second, grant) for grant in grants]
+        return Slot(address, starts, max(each.size for each in grants), block, search_second)
 
-    def is_routine(self, slot: Slot) -> bool:
-        """Return whether the sensor will have no new request, if the block of `slot` decodes."""
-        row, block = self.table.rows[slot.address], slot.block
+    def _is_routine(self, row: SensorRow, start: int, end: int) -> bool:
+        """Return whether the sensor will have no new request, if its block at `start` decodes."""
         rate = row.rate
         return (
-            not (slot.grant or row.blocks or row.is_behind or rate.pending or rate.is_doubted)
+            not (row.blocks or row.is_behind or rate.pending or rate.is_doubted)
             and rate.state is RateState.STABLE
             and rate.stream_id != 0
             and self.is_leasing
             and row.is_present
             and row.sampled_until is None
-            and block is not None
-            and row.series.can_append(block.start, 2 * block.end - block.start)
+            # The block after it is to be collected too.
+            and row.series.can_append(start, 2 * end - start)
         )
 
     def skip_to(self, second: int) -> None:

@@ -1,24 +1,37 @@
 """One link's view of its neighbourhood's models, which may be absent."""
 
+import numpy as np
+
+from rokstad.arrays import IntMatrix
 from rokstad.collector.events import BlockId
+from rokstad.prediction.anchors import Anchors
 from rokstad.prediction.group import Group
-from rokstad.prediction.neighbourhood import Neighbourhood, create_anchors
+from rokstad.prediction.neighbourhood import Neighbourhood, Tracks, create_anchors
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.schedule import BlockGrid
+from rokstad.structs import compiled_struct
 
 
+@compiled_struct
 class SideInformation:
     """The models of one link's sensors. A slow sensor has none, since its blocks are lists."""
 
+    # The symbols from which messages continue. A neighbourhood also has the stored ones.
+    anchors: Anchors
+    _tracks: Tracks
+    # [address, (the number of its group or -1, its index there)]
+    _members: IntMatrix
+
     def __init__(self, config: LinkConfig, neighbourhood: Neighbourhood | None) -> None:
         self._link, self._neighbourhood = config.link, neighbourhood
-        self._is_slow = [sensor.interval_seconds > 1 for sensor in config.sensors]
-        # The symbols from which messages continue. A neighbourhood also has the stored ones.
-        self.anchors = (
-            neighbourhood.get_anchors(config.link)
-            if neighbourhood
-            else create_anchors(BlockGrid.from_config(config))
-        )
+        self._members = np.full((len(config.sensors), 2), -1)
+        if neighbourhood is None:
+            self.anchors = create_anchors(BlockGrid.from_config(config))
+            return
+        self.anchors, self._tracks = neighbourhood.get_anchors(config.link), neighbourhood.tracks
+        for address, sensor in enumerate(config.sensors):
+            if sensor.interval_seconds == 1:
+                self._members[address] = neighbourhood.members[config.link][address]
 
     def get_previous(self, block: BlockId) -> int | None:
         """Return the symbol before `block`, if it is known."""
@@ -28,10 +41,17 @@ class SideInformation:
 
     def has_model(self, address: int) -> bool:
         """Return whether the sensor's blocks can ever be predicted."""
-        return self._neighbourhood is not None and not self._is_slow[address]
+        return self._members.item(address, 0) >= 0
 
     def find_group(self, block: BlockId) -> tuple[Group | None, int]:
         """Return the group that can model `block`, and the sensor's index in it."""
-        if self._neighbourhood is None or self._is_slow[block.address]:
+        if self._neighbourhood is None or not self.has_model(block.address):
             return None, 0
         return self._neighbourhood.find_group(self._link, block.address, block.start, block.end)
+
+    def find_fitted_group(self, address: int, start: int, end: int) -> tuple[Group | None, int]:
+        """Like `find_group`, for kernels. No group is found while stored blocks are unprocessed."""
+        (number, index), group = self._members[address], None
+        if number >= 0 and not self._tracks.is_outdated:
+            group = self._tracks.find_group(number, start, end)
+        return group, index

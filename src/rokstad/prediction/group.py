@@ -94,7 +94,7 @@ class Group:
         # The first blocks lack neighbours, and their cost would pass for a change of regime.
         self._review_second = head + self._readings.recent_seconds // 3
 
-    @allocation_free_kernel
+    @separate_kernel
     def predict_block(self, index: int, start: int, end: int) -> Prediction | None:
         """Return the prediction from the neighbours known now, or None without a model."""
         for predictor in self._prepare_predictors(index, end):

@@ -16,6 +16,7 @@ from rokstad.prediction.readings import Readings, get_open_seconds, get_recent_s
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block
 from rokstad.protocol.schedule import BlockGrid, get_block_length
+from rokstad.structs import compiled_struct, interpreted_method
 
 # More sensors than this add little to a prediction, and each owner must process them all.
 MAX_SHARED_SENSORS = 360
@@ -83,8 +84,14 @@ def _plan_groups(sensors: Sequence[SensorInfo]) -> list[list[SensorInfo]]:
     return groups
 
 
+@compiled_struct
 class _Track:
     """The groups of a neighbourhood around one point in time."""
+
+    readings: Readings
+    groups: list[Group]
+    # The number of the last look-up that found it.
+    last_use: int
 
     def __init__(self, readings: Readings, group_sizes: Sequence[int]) -> None:
         self.readings = readings
@@ -100,45 +107,54 @@ class _Track:
         return track
 
 
-class _Tracks:
+@compiled_struct
+class Tracks:
     """One track follows the newest link. The others follow links that are far behind it."""
+
+    # Whether the neighbourhood has stored blocks that are still to be processed.
+    is_outdated: bool
+    _newest_first: list[_Track]
+    _open_seconds: int
+    _lookup_count: int
 
     def __init__(self, phases: IntArray, group_sizes: Sequence[int], block_length: int) -> None:
         self._phases, self._group_sizes, self._block_length = phases, group_sizes, block_length
-        self._open_seconds = get_open_seconds(block_length)
-        self._last_uses: dict[_Track, int] = {}
-        self._lookup_count = 0
-        self._newest_first: list[_Track] = []
+        self._open_seconds, self._newest_first = get_open_seconds(block_length), []
 
-    def find_track(self, start: int, end: int) -> _Track | None:
+    def find_group(self, number: int, start: int, end: int) -> Group | None:
+        """Return the group `number` of the track that can model the seconds `[start, end)`."""
         self._lookup_count += 1
         if end - start > self._open_seconds or end - start == _NEWEST_READING_SECONDS:
             return None
         # Where two tracks could serve, the newer one does, so that they never split the sensors.
         for track in self._newest_first:
             if end - self._open_seconds <= track.readings.head <= start + self._open_seconds:
-                self._last_uses[track] = self._lookup_count
-                return track
-        if created := self._create_track(end):
-            self._last_uses[created] = self._lookup_count
-            self._newest_first = sorted(self._last_uses, key=lambda track: -track.readings.head)
-        return created
+                track.last_use = self._lookup_count
+                return track.groups[number]
+        return self._add_track(number, end)
+
+    @interpreted_method
+    def _add_track(self, number: int, head: int) -> Group | None:
+        if not (track := self._create_track(head)):
+            return None
+        track.last_use = self._lookup_count
+        self._newest_first = sorted(
+            [*self._newest_first, track], key=lambda each: -each.readings.head
+        )
+        return track.groups[number]
 
     def _create_track(self, head: int) -> _Track | None:
-        if not self._newest_first:
+        if not (tracks := self._newest_first):
             return _Track(Readings(self._phases, self._block_length, head), self._group_sizes)
-        newest = self._newest_first[0]
-        source = min(self._last_uses, key=lambda track: abs(track.readings.head - head))
+        newest, source = tracks[0], min(tracks, key=lambda track: abs(track.readings.head - head))
         # A track of their own for a backlog's stragglers would split the sensors between two.
         if source is not newest and 0 < source.readings.head - head < 2 * self._open_seconds:
             return None
         idle_before = self._lookup_count - _IDLE_LOOKUPS * len(self._phases)
-        self._last_uses = {
-            track: last_use
-            for track, last_use in self._last_uses.items()
-            if track is newest or last_use >= idle_before
-        }
-        if len(self._last_uses) >= _MAX_TRACKS and head < newest.readings.head:
+        self._newest_first = [
+            track for track in tracks if track is newest or track.last_use >= idle_before
+        ]
+        if len(self._newest_first) >= _MAX_TRACKS and head < newest.readings.head:
             return None
         return source.copy_to(head)
 
@@ -155,7 +171,7 @@ class Neighbourhood:
         self._block_length = length = get_block_length(max_age)
         self.open_seconds = get_open_seconds(length)
         # By link and address: the number of the sensor's group, and its index there.
-        self._members: dict[str, dict[int, tuple[int, int]]] = {link: {} for link in links}
+        self.members: dict[str, dict[int, tuple[int, int]]] = {link: {} for link in links}
         self._unprocessed: list[tuple[str, Block]] = []
         self._grids = {
             link: BlockGrid(link, len(sensors), max_age) for link, sensors in links.items()
@@ -165,17 +181,16 @@ class Neighbourhood:
         phases = []
         for number, members in enumerate(groups):
             for index, sensor in enumerate(members):
-                self._members[sensor.link][sensor.address] = number, index
+                self.members[sensor.link][sensor.address] = number, index
                 phases.append(self._grids[sensor.link].positions[sensor.address].phase)
-        self._tracks = _Tracks(np.array(phases), list(map(len, groups)), length)
+        self.tracks = Tracks(np.array(phases), list(map(len, groups)), length)
 
     def find_group(self, link: str, address: int, start: int, end: int) -> tuple[Group | None, int]:
         """Return the group that can model a sensor's `[start, end)`, and its index there."""
         if self._unprocessed:
             self._process_history()
-        number, index = self._members[link][address]
-        track = self._tracks.find_track(start, end)
-        return track.groups[number] if track else None, index
+        number, index = self.members[link][address]
+        return self.tracks.find_group(number, start, end), index
 
     def get_anchors(self, link: str) -> Anchors:
         """Return the anchors of `link`. They include its stored blocks once those are processed."""
@@ -186,9 +201,10 @@ class Neighbourhood:
         self._unprocessed += [
             (link, block)
             for block in blocks
-            if block.stream_id in self._members[link]
+            if block.stream_id in self.members[link]
             and block.end - block.start != _NEWEST_READING_SECONDS
         ]
+        self.tracks.is_outdated = bool(self._unprocessed)
 
     def fit_history(self) -> None:
         """Process the stored blocks now."""
@@ -198,7 +214,7 @@ class Neighbourhood:
     def observe_blocks(self, link: str, blocks: Sequence[Block]) -> None:
         """Learn from fresh blocks of a link that another node owns."""
         for block in blocks:
-            if block.stream_id in self._members.get(link, ()):
+            if block.stream_id in self.members.get(link, ()):
                 symbols = unpack_symbols([block.payload])
                 group, index = self.find_group(link, block.stream_id, block.start, block.end)
                 self._anchors[link].record_symbols(block.stream_id, block.start, symbols)
@@ -210,7 +226,7 @@ class Neighbourhood:
 
         A store merges blocks into runs. The replay restores the blocks and their original order.
         """
-        runs, self._unprocessed = self._unprocessed, []
+        runs, self._unprocessed, self.tracks.is_outdated = self._unprocessed, [], False
         replay_start = max(run.end for _, run in runs)
         replay_start -= int(_REPLAYED_SHARE * get_recent_seconds(self._block_length))
         unfitted: dict[Group, None] = {}

@@ -63,6 +63,17 @@ class Coding(msgspec.Struct, frozen=True, array_like=True, gc=False):
     activity_offset: int = 0
 
 
+class CodingFields(NamedTuple):
+    """A `Coding` as kernels take it. All fields are zero for none."""
+
+    mode: int
+    size: int
+    tag_bits: int
+    profile: int
+    activity_weight: int
+    activity_offset: int
+
+
 class StandingGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A cell for `size` bytes, which starts `start_ms` into the last second of every block.
 

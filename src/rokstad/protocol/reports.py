@@ -14,6 +14,7 @@ import zlib
 
 import msgspec
 
+from rokstad.arrays import shared_function
 from rokstad.codec.tags import compute_tag
 from rokstad.protocol import fields
 from rokstad.protocol.beacon import pack_context
@@ -189,9 +190,10 @@ def encode_alert(address: int, second: int, reading: Reading, tag: int) -> bytes
     return writer.to_bytes()
 
 
+@shared_function
 def read_alert_address(payload: bytes) -> int:
     """Return the address that `payload` would have as an alert."""
-    return int.from_bytes(payload[:2]) >> 16 - _ADDRESS_BITS
+    return (256 * payload[0] + payload[1] if len(payload) > 1 else 0) >> 16 - _ADDRESS_BITS
 
 
 def decode_alert(payload: bytes, second: int) -> tuple[int, Reading]:
@@ -204,6 +206,7 @@ def decode_alert(payload: bytes, second: int) -> tuple[int, Reading]:
     return tag, Reading(second - age, symbol)
 
 
+@shared_function
 def get_restart_prefix(address: int) -> int:
     """Return what a restart report has in place of an alert's address."""
     return (1 << _ADDRESS_BITS) - 1 - address

@@ -12,7 +12,9 @@ newest reading, which follows the block in time. It comes first, since only it h
 
 from typing import NamedTuple
 
-from rokstad.arrays import IntArray
+import numpy as np
+
+from rokstad.arrays import ByteArray, IntArray, allocation_free_kernel, shared_function
 from rokstad.codec.activity import measure_activity
 from rokstad.codec.hash_tree import WEIGHT_UNIT, Layout, encode_lane
 from rokstad.codec.quantizer import INDEX_LIMIT
@@ -26,7 +28,15 @@ from rokstad.protocol.grants import (
     Grant,
     GrantKind,
 )
-from rokstad.protocol.rates import NO_EPOCH, Coding, Mode, Rate, RateVersion, pack_rate
+from rokstad.protocol.rates import (
+    NO_EPOCH,
+    Coding,
+    CodingFields,
+    Mode,
+    Rate,
+    RateVersion,
+    pack_rate,
+)
 from rokstad.protocol.streams import STREAM_ID_BITS
 
 # The fewest bits of lane 0 that an adaptive syndrome asks for.
@@ -102,6 +112,7 @@ def get_version_bit(version: RateVersion) -> int:
     return version.counter & 1
 
 
+@shared_function
 def read_version_bit(payload: bytes) -> int:
     """Return the version bit of a block's first packet."""
     return payload[0] >> 7
@@ -136,15 +147,18 @@ def compute_block_tag(
     return identity.compute_tag(b"block/5", message, rate.coding.tag_bits)
 
 
+@shared_function
 def count_syndrome_bits(size: int, tag_bits: int) -> int:
     """Return how many bits of a syndrome packet of `size` bytes are lane 0."""
     return 8 * size - 1 - tag_bits
 
 
-def _get_layout(coding: Coding, size: int) -> Layout:
+@shared_function
+def get_layout(coding: Coding | CodingFields, size: int) -> Layout:
+    """Return the layout of lane 0 in a syndrome packet of `size` bytes."""
     bit_count = count_syndrome_bits(size, coding.tag_bits)
     if coding.activity_weight < _MIN_PACED_WEIGHT:
-        return Layout(bit_count, coding.profile)
+        return Layout(bit_count, coding.profile, 0, 0)
     paced_bits = max(bit_count - coding.activity_offset, 0)
     return Layout(bit_count, coding.profile, coding.activity_weight, paced_bits)
 
@@ -165,20 +179,38 @@ def encode_syndrome(
     version: RateVersion, coding: Coding, tag: int, symbols: IntArray, seed: int, size: int
 ) -> bytes:
     """Return a syndrome packet of `size` bytes."""
-    layout, header = _get_layout(coding, size), get_version_bit(version) << coding.tag_bits | tag
+    layout, header = get_layout(coding, size), get_version_bit(version) << coding.tag_bits | tag
     lane = encode_lane(symbols, layout, seed=seed, lane=0)
     return (header << layout.bit_count | lane).to_bytes(size)
 
 
+@shared_function
+def _read_bits(payload: bytes, first: int, count: int) -> int:
+    """Return `count` bits from bit `first` on, which `payload` must have. `count` is in [9, 63]."""
+    value, end = payload[first >> 3] & 0xFF >> (first & 7), first + count
+    for index in range((first >> 3) + 1, end - 1 >> 3):
+        value = value << 8 | payload[index]
+    return value << (end - 1 & 7) + 1 | (payload[end - 1 >> 3] & 0xFF) >> (-end & 7)
+
+
+@shared_function
+def read_syndrome_tag(payload: bytes, coding: Coding | CodingFields) -> int:
+    """Return the tag of a syndrome packet, or -1 if its size does not fit `coding`."""
+    size = len(payload)
+    is_valid = count_syndrome_bits(size, coding.tag_bits) > 0
+    is_valid &= coding.activity_weight > 0 or size == coding.size
+    return _read_bits(payload, 1, coding.tag_bits) if is_valid else -1
+
+
 def decode_syndrome(payload: bytes, coding: Coding) -> tuple[int, int, Layout]:
     """Return the tag and lane 0 of a syndrome packet, and the lane's layout."""
-    layout = _get_layout(coding, len(payload))
-    if layout.bit_count < 1 or not (coding.activity_weight or len(payload) == coding.size):
+    if (tag := read_syndrome_tag(payload, coding)) < 0:
         raise MalformedPacketError(f"a packet of {len(payload)} bytes does not fit {coding}")
-    header, lane = divmod(int.from_bytes(payload), 1 << layout.bit_count)
-    return header % (1 << coding.tag_bits), lane, layout
+    layout = get_layout(coding, len(payload))
+    return tag, int.from_bytes(payload) % (1 << layout.bit_count), layout
 
 
+@shared_function
 def get_message_size(body_size: int, tag_bits: int) -> int:
     """Return the size of a packet that holds a whole message."""
     return body_size + (2 + tag_bits + 7) // 8
@@ -206,16 +238,31 @@ def encode_fragment(body: bytes, grant: Grant) -> bytes:
     return body[grant.offset :][: grant.size] or b"\0"
 
 
+@allocation_free_kernel
+def read_whole_message(payload: bytes, tag_bits: int, body: ByteArray) -> tuple[int, int]:
+    """Fill the start of `body`, and return the tag and the body's size.
+
+    The tag is -1 for a packet that is too short, or that is only the first fragment.
+    """
+    first = 2 + tag_bits
+    if 8 * len(payload) < first or payload[0] & 0x40:
+        return -1, 0
+    for index in range(first >> 3, len(payload)):
+        following = payload[index + 1] & 0xFF if index + 1 < len(payload) else 0
+        body[index - (first >> 3)] = (256 * payload[index] + following) >> 8 - (first & 7) & 0xFF
+    return _read_bits(payload, 2, tag_bits), len(payload) - (first >> 3)
+
+
 def decode_message(payload: bytes, coding: Coding, max_size: int) -> Message:
     """Return the contents of a message's first packet."""
+    buffer = np.empty(len(payload), np.uint8)
+    tag, size = read_whole_message(payload, coding.tag_bits, buffer)
+    if tag >= 0:
+        return Message(tag, buffer[:size].tobytes(), size)
     reader = BitReader(payload)
-    is_fragmented, tag = reader.read_bits(2) & 1, reader.read_bits(coding.tag_bits)
-    if is_fragmented:
-        body_size = reader.read_bits(BODY_SIZE_BITS)
-        body = payload[get_min_packet_size(coding.tag_bits) :]
-        if len(payload) != max_size or body_size <= len(body):
-            raise MalformedPacketError(f"invalid first fragment of a body of {body_size} bytes")
-        return Message(tag, body, body_size)
-    bit_count = reader.remaining_bits
-    body = (reader.read_bits(bit_count) << -bit_count % 8).to_bytes((bit_count + 7) // 8)
-    return Message(tag, body, len(body))
+    reader.read_bits(2)
+    tag, body_size = reader.read_bits(coding.tag_bits), reader.read_bits(BODY_SIZE_BITS)
+    body = payload[get_min_packet_size(coding.tag_bits) :]
+    if len(payload) != max_size or body_size <= len(body):
+        raise MalformedPacketError(f"invalid first fragment of a body of {body_size} bytes")
+    return Message(tag, body, body_size)
