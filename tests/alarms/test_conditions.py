@@ -1,5 +1,7 @@
 """Conditions that other parts of a node report."""
 
+import math
+
 from rokstad.alarms.conditions import AlarmCondition, continue_link_alarm
 from rokstad.alarms.model import LINK_ADDRESS
 from rokstad.alarms.rules import DEFAULT_RULES, DriftRule
@@ -42,6 +44,14 @@ def test_drift_rules_govern_link_change():
     harness.set_rules([])
     harness.monitor.apply_conditions("link_change", alarm_conditions, now=NOW)
     assert harness.get_events() == [("raised", "link_change"), ("cancelled", "link_change")]
+
+
+def test_condition_says_when_its_persistence_time_is_complete():
+    harness = MonitorHarness([DriftRule(name="drift", persistence_seconds=60)])
+    for second, expected in ((120, 160), (160, math.inf)):
+        harness.add_values(second - 1, [0])
+        due = harness.monitor.apply_conditions("drift", [AlarmCondition(0, 100, "")], now=NOW)
+        assert (due, len(harness.get_open_alarms())) == (expected, second == 160)
 
 
 def test_link_alarm_continues_until_it_is_repeated():

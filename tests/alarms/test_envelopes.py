@@ -6,6 +6,8 @@ import pytest
 
 from rokstad.alarms.rules import LimitRule
 from rokstad.alarms.views import create_alarm_view
+from rokstad.protocol.records import Envelope
+from tests.support.alarm_owner import run_owners
 from tests.support.alarms import MonitorHarness
 
 LIMITS = LimitRule(name="limits", low=-10, high=10, hysteresis=2)
@@ -109,3 +111,22 @@ def test_invalid_extreme_or_unproved_persistence_raises_nothing(rule, sensor_fie
     harness = create_harness(rule, **sensor_fields)
     harness.add_envelope(100, [0, value, 0])
     assert harness.get_events() == []
+
+
+@pytest.mark.parametrize("is_evaluated_first", [False, True])
+def test_new_owner_continues_from_a_stored_envelope(tmp_path, is_evaluated_first):
+    async def run_scenario(first, second):
+        first.rules = second.rules = (LIMITS,)
+        await first.take_over(1)
+        await first.add_values(0, [0] * 100)
+        await first.write_records("link", [Envelope(0, 100, 160, 0, 140, 0, 159, True)])
+        if is_evaluated_first:
+            await first.run_step()
+        second.copy_records(first.records)
+        await second.take_over(2)
+        assert list(map(describe_alarm, second.worker.committer.open_alarms)) == [(100, 159, 1, 14)]
+        await second.add_values(100, SHAKING)
+        assert list(map(describe_alarm, second.worker.committer.open_alarms)) == [(120, 130, 1, 14)]
+        assert [each.type for each in await second.read_log()] == ["raised", "cleared", "corrected"]
+
+    run_owners(tmp_path, run_scenario)

@@ -6,6 +6,7 @@ import math
 import msgspec
 import pytest
 
+from rokstad.alarms.health import MAX_CHECK_INTERVAL_SECONDS
 from rokstad.alarms.rules import DEFAULT_RULES
 from tests.support.alarm_owner import run_owners
 from tests.support.alarms import NOW, MonitorHarness
@@ -183,3 +184,22 @@ def test_changes_of_ownership_do_not_delay_dead_link_before_any_reading(tmp_path
         assert [each.trigger.condition for each in worker.committer.open_alarms] == ["dead_link"]
 
     run_owners(tmp_path, run_scenario)
+
+
+@pytest.mark.parametrize("last_second", range(1000, 1030, 7))
+def test_sparse_checks_raise_the_timeouts_on_time(last_second):
+    """Sensor 0 stops at `last_second`, and the link 700 s later."""
+    harness, queue, raise_seconds = MonitorHarness(DEFAULT_RULES, 2), [], {}
+    for second in range(1, 2500):
+        for address, end in enumerate((last_second, last_second + 700)):
+            if second <= end:
+                queue.append(create_block(address, second - 1, [1.0]))
+                arrival_second = second
+        if second % MAX_CHECK_INTERVAL_SECONDS and second < harness.monitor.get_timeout_second():
+            continue
+        harness.add_blocks(queue)
+        queue = []
+        harness.monitor.check_timeouts(second, now=NOW, delivery_age=second - arrival_second)
+        for alarm in harness.get_open_alarms():
+            raise_seconds.setdefault(alarm.trigger.condition, second - last_second)
+    assert raise_seconds == {"no_data": 601, "dead_link": 700 + 181}

@@ -54,7 +54,7 @@ class AlarmOwner:
             self.sources,
         )
         self.worker = LinkWorker(resources, owned)
-        self.worker._time_estimator._next_vote_time = math.inf  # The context has no voters.
+        self.worker._time_estimator.next_vote_time = math.inf  # The context has no voters.
         self.worker._load_state(self._group)
         await self.run_step()
 

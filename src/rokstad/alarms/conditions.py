@@ -4,6 +4,7 @@ A source reports all that it currently finds, as often as it likes. It keeps no 
 has reported, so neither a repeated report nor a failover raises an alarm twice.
 """
 
+import math
 from collections.abc import Collection, Iterable
 
 import msgspec
@@ -66,14 +67,16 @@ def apply_conditions(
     *,
     now: float,
     retired_addresses: Collection[int] = (),
-) -> None:
+) -> float:
     """Raise the new `alarm_conditions`, and clear `condition` where none of them lasts.
 
-    An alarm of `retired_addresses` is cancelled instead of cleared.
+    An alarm of `retired_addresses` is cancelled instead of cleared. Return the link time at which
+    the next persistence time is complete, or infinity.
     """
     table, newest_end = state.table, state.progress.newest_end or 0
     starts = state.progress.condition_starts.setdefault(condition, {})
     ended = {address for address, each in table.active_conditions.items() if condition in each}
+    due_second = math.inf
     for alarm_condition in sorted(
         alarm_conditions, key=lambda alarm_condition: alarm_condition.start
     ):
@@ -90,11 +93,14 @@ def apply_conditions(
             starts[address] = start
         if end is None:
             ended.discard(address)
+            times = (each.persistence_seconds for each in in_force)
+            due_second = min([due_second, *(start + each for each in times if each > duration)])
         elif start == starts.get(address):
             table.clear_alarm(address, condition, end, now=now)
     for address in sorted(ended):
         is_cancelled = address in retired_addresses and condition not in _BUILT_IN_SEVERITIES
         table.clear_alarm(address, condition, newest_end, now=now, is_cancelled=is_cancelled)
+    return due_second
 
 
 def _list_triggers(triggers: LinkTriggers, address: int, condition: Condition) -> list[Trigger]:

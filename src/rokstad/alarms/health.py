@@ -174,11 +174,12 @@ class HealthEvaluator:
         return min(second, self._silence_deadline)
 
     def check_timeouts(
-        self, second: int, *, now: float, is_link_time: bool, link_second: int
+        self, second: int, *, now: float, is_link_time: bool, link_second: int, delivery_age: int
     ) -> None:
         """Raise and clear the alarms that depend on the time.
 
-        The clock of `second` measures durations, and `link_second` is compared with timestamps.
+        The clock of `second` measures durations, and `link_second` is compared with timestamps. The
+        last of any new readings arrived `delivery_age` seconds ago.
         """
         elapsed = max(second - self._checked_seconds.get(is_link_time, second), 0)
         progress = self._progress
@@ -191,7 +192,14 @@ class HealthEvaluator:
         self._delivery_second = min(self._delivery_second, second)
         self._resumption_second = min(self._resumption_second, second)
         first_second = self._first_seconds.setdefault(is_link_time, second)
-        self._check_link(first_second, second, link_second, elapsed, now)
+        # The readings of a new owner's first check come from the store, and can be of any time.
+        has_delivered = self._has_new_readings and second > first_second
+        self._has_new_readings = False
+        if has_delivered:
+            if second - self._delivery_second > self._max_pause_seconds:
+                self._resumption_second = second
+            self._delivery_second = second - delivery_age
+        self._check_link(first_second, second, link_second, elapsed, has_delivered, now)
         newest_end = progress.newest_end
         if newest_end is None and progress.overdue_seconds:
             progress.overdue_checks[is_link_time] = second, progress.overdue_seconds
@@ -224,18 +232,15 @@ class HealthEvaluator:
             self._table.clear_alarm(address, condition, second, now=now, is_cancelled=True)
 
     def _check_link(
-        self, first_second: int, second: int, link_second: int, elapsed: int, now: float
+        self,
+        first_second: int,
+        second: int,
+        link_second: int,
+        elapsed: int,
+        has_delivered: bool,
+        now: float,
     ) -> None:
         """A link is dead if it delivers nothing, and late if it delivers only old readings."""
-        # The readings of a new owner's first check come from the store, and can be of any time.
-        has_delivered, self._has_new_readings = (
-            self._has_new_readings and second > first_second,
-            False,
-        )
-        if has_delivered:
-            if second - self._delivery_second > self._max_pause_seconds:
-                self._resumption_second = second
-            self._delivery_second = second
         table, late_condition = self._table, _LATE_LINK_TRIGGER.condition
         overdue_seconds, self._progress.overdue_seconds = self._progress.overdue_seconds, 0
         if not (triggers := self._dead_link_triggers):

@@ -227,9 +227,9 @@ class LinkMonitor:
 
     def apply_conditions(
         self, condition: Condition, alarm_conditions: Iterable[AlarmCondition], *, now: float
-    ) -> None:
-        """Make the alarms of `condition` equal to `alarm_conditions`, the complete set."""
-        apply_conditions(
+    ) -> float:
+        """Make the alarms of `condition` equal to `alarm_conditions`. See `apply_conditions`."""
+        return apply_conditions(
             self._state,
             self._triggers,
             condition,
@@ -251,12 +251,13 @@ class LinkMonitor:
         is_link_time: bool = True,
         voted_second: int | None = None,
         link_second: int | None = None,
+        delivery_age: int = 0,
     ) -> None:
         """Begin and end scheduled installations, and raise and clear the alarms of silence.
 
         `second` is link time, or wall-clock time until the gateway has connected. `voted_second`
         replaces it in deciding which installations are in service, and `link_second` in measuring
-        the age of the link's newest reading.
+        the age of the link's newest reading, which has waited `delivery_age` seconds for this call.
         """
         if not is_link_time and self._first_wall_second is None:
             self._first_wall_second = second
@@ -266,7 +267,11 @@ class LinkMonitor:
             self._update_service(self._second, now)
         link_second = second if link_second is None else link_second
         self._health.check_timeouts(
-            second, now=now, is_link_time=is_link_time, link_second=link_second
+            second,
+            now=now,
+            is_link_time=is_link_time,
+            link_second=link_second,
+            delivery_age=delivery_age,
         )
 
     def _estimate_second(self, update: RuleUpdate, now: float) -> int:

@@ -18,7 +18,7 @@ class LinkTimeEstimator:
     def __init__(self, context: NodeContext, link: str) -> None:
         self._context, self._link = context, link
         self._start_time = time.monotonic()
-        self._next_vote_time = self._start_time + _FIRST_VOTE_DELAY_SECONDS
+        self.next_vote_time = self._start_time + _FIRST_VOTE_DELAY_SECONDS
         # The last vote's lower and upper median, minus the monotonic time of its request.
         self._median_offsets: tuple[float, float] | None = None
 
@@ -29,8 +29,8 @@ class LinkTimeEstimator:
         this ownership, so link time is at least `newest_end` plus the ownership's duration.
         """
         now, second = time.monotonic(), system_second
-        if now >= self._next_vote_time:
-            self._next_vote_time = now + _VOTE_INTERVAL_SECONDS
+        if now >= self.next_vote_time:
+            self.next_vote_time = now + _VOTE_INTERVAL_SECONDS
             with suppress(UnavailableError):
                 low, high = await vote_link_time(self._context, self._link, None)
                 # The medians are rounded down, and a reply can take a second.

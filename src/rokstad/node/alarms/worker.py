@@ -46,7 +46,7 @@ from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.rates import Limits
-from rokstad.protocol.records import Record
+from rokstad.protocol.records import Block, NewestReading, Record
 from rokstad.storage.coverage import MIN_SECOND
 
 # Returns all current instances of a condition on a link, or None while they are unknown.
@@ -58,6 +58,8 @@ _Conditions = tuple[list[Sequence[AlarmCondition] | None], list[AlarmCondition]]
 _OVERDUE_COMMIT_SECONDS = 10
 # An answer has no further state transfer once it has this many seconds of readings.
 _MAX_TRANSFER_SECONDS = 200_000
+
+_READING_TYPES = frozenset({Block, NewestReading})
 
 _logger = structlog.get_logger()
 
@@ -92,6 +94,9 @@ class LinkWorker(LinkEvaluator):
         self._inputs: tuple[Sequence[SensorInfo], Sequence[Rule]] | None = None
         # So many records at the start of the feed's queue have passed the screen.
         self._screen, self._screened_count = RecordScreen(), 0
+        # The monotonic time of the last queued readings, and the link time at which a source's
+        # condition has lasted for its persistence time.
+        self._arrival_time, self._persistence_second = time.monotonic(), math.inf
         # The conditions that the last step has applied, and those that the next one is to apply.
         self._conditions: _Conditions = [], []
         self._polled_conditions: _Conditions | None = None
@@ -103,6 +108,8 @@ class LinkWorker(LinkEvaluator):
     def add_records(self, records: Sequence[Record]) -> None:
         """Request a step, unless `records` can wait for the periodic one."""
         self.feed.add_records(records)
+        if not _READING_TYPES.isdisjoint(map(type, records)):
+            self._arrival_time = time.monotonic()
         if self.is_idle and not (self.feed.is_behind or self._screen.may_cause_event(records)):
             self._screened_count = len(self.feed.queue)
         else:
@@ -236,7 +243,7 @@ class LinkWorker(LinkEvaluator):
             return False
         with self._merger.omit_repeats():
             monitor.evaluate_blocks(records, history, now=time.time())
-        due_time = -math.inf
+        due_second, link_second = -math.inf, 0
         # Stored blocks that are still unevaluated would look like silence.
         if is_caught_up:
             second, has_time = self._resources.get_second(owned), owned.second is not None
@@ -254,6 +261,7 @@ class LinkWorker(LinkEvaluator):
                 is_link_time=has_time,
                 voted_second=voted_second,
                 link_second=link_second,
+                delivery_age=0 if stored else int(time.monotonic() - self._arrival_time),
             )
             if self.state.progress.overdue_seconds // _OVERDUE_COMMIT_SECONDS > period_count:
                 # Silent gateways take turns, and each turn ends the ownership.
@@ -264,7 +272,7 @@ class LinkWorker(LinkEvaluator):
                 self.committer.request_commit()
             if self._fetcher.is_idle and not monitor.transfers.needs_rule_update:
                 due_second = min(monitor.get_timeout_second(), self._fetcher.valid_until)
-                due_time = time.monotonic() + due_second - max(second, link_second)
+                link_second = max(second, link_second)
         if owned.collector:
             owned.collector.set_urgent_starts(monitor.find_urgent_starts())
         if not (skips_sources and inputs is self._inputs):
@@ -276,7 +284,10 @@ class LinkWorker(LinkEvaluator):
         with self._merger.omit_repeats():
             self._acknowledgements.restore_acknowledgements(self.state)
         self._screen = monitor.create_screen()
-        self._due_time = due_time if self._merger.is_idle else -math.inf
+        if self._merger.is_idle:
+            due_second = min(due_second, self._persistence_second)
+            vote_time = self._time_estimator.next_vote_time if owned.second is None else math.inf
+            self._due_time = min(time.monotonic() + due_second - link_second, vote_time)
         return not has_more
 
     def _poll_conditions(self) -> _Conditions:
@@ -285,11 +296,12 @@ class LinkWorker(LinkEvaluator):
 
     def _apply_conditions(self, monitor: LinkMonitor) -> None:
         self._conditions = self._polled_conditions or self._poll_conditions()
-        self._polled_conditions = None
+        self._polled_conditions, self._persistence_second = None, math.inf
         active = set[Condition]().union(*self.state.table.active_conditions.values())
         for condition, answer in zip(self._resources.sources, self._conditions[0], strict=True):
             if answer or (answer is not None and condition in active):
-                monitor.apply_conditions(condition, answer, now=time.time())
+                second = monitor.apply_conditions(condition, answer, now=time.time())
+                self._persistence_second = min(self._persistence_second, second)
 
     async def _vote_service_second(self) -> int:
         """Return a second that link time has reached, even if this node's clock is wrong."""
