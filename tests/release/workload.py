@@ -77,7 +77,8 @@ def write_scenarios(directory: Path) -> None:
     values, sensors = create_field_values(), assign_addresses(FIELD_SENSORS)
     write_scenario(directory / "old", ScenarioSettings(), sensors, START, values[:, :OLD_DURATION])
     (directory / "old/scenario.toml").write_text("")  # 0.1.0 refuses the newer radio keys.
-    write_scenario(directory / "new", ScenarioSettings(), sensors, START, values)
+    start, values = START + OLD_DURATION, values[:, OLD_DURATION:]
+    write_scenario(directory / "new", ScenarioSettings(), sensors, start, values)
     devices = [SensorInfo(name, "weirs", "radio", "seepage") for name in dict.fromkeys(DEVICE_IDS)]
     sensors = assign_addresses(FIELD_SENSORS + devices)
     zeros = np.zeros((len(sensors), 1))
