@@ -121,3 +121,11 @@ def test_earlier_branch_of_an_absent_replica_replaces_the_provisional_one():
     link.view.refresh()
     assert link.view.is_outdated
     assert SeriesView((), link.stored).get_followed_id(0) == 0
+
+
+def test_fork_from_a_stream_that_the_branch_no_longer_lists_is_another_device(link):
+    own = create_chain([100, 110, 120], ROOT)
+    link.write_records(
+        msgspec.structs.replace(link.stored.branches[0], revision=(1, 9), streams=tuple(own))
+    )
+    assert link.place_streams(ROOT, create_stream(ROOT, 200, nonce=1)) >= MIN_BRANCH_ID

@@ -62,8 +62,9 @@ class Acknowledger:
 
     @property
     def is_awaited(self) -> bool:
-        """Whether a sensor that has stopped sampling waits for `_since` to rise."""
-        return any(self._rows[each].sampled_until is not None for each in self._unsettled)
+        """Whether a renewal is due, or a sensor that has stopped waits for `_since` to rise."""
+        has_stopped = any(self._rows[each].sampled_until is not None for each in self._unsettled)
+        return has_stopped or self._renewal_count > 0
 
     def _repeat_renewals(self) -> None:
         """Renew the admissions with the next beacons."""

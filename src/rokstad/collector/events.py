@@ -165,9 +165,9 @@ class Refusal(enum.Enum):
     WRONG_TAG = enum.auto()
     # A standing grant was empty, or its block did not decode at once.
     UNVERIFIED_RATE = enum.auto()
-    # Two devices have answered, or one has claimed the address.
+    # Two devices have answered.
     SECOND_DEVICE = enum.auto()
-    # An unreported or displaced device has sent its presence byte.
+    # An unreported or displaced device has sent its presence byte, or a claim.
     UNKNOWN_DEVICE = enum.auto()
     # It may come from a device that has just restarted.
     WRONG_ALERT = enum.auto()

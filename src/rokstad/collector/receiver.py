@@ -182,7 +182,7 @@ class Receiver:
                 "address", int.from_bytes(payload), 0, len(self._identities) - 1
             )
             self._statistics.record_packet("status", payload)
-            yield events.PacketRefused(address, Refusal.SECOND_DEVICE)
+            yield events.PacketRefused(address, Refusal.UNKNOWN_DEVICE)
         elif grant and not block:
             yield self.verify_report(slot, payload, self._rates[slot.address].stream_id)
         elif (

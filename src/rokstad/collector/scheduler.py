@@ -620,7 +620,7 @@ class Scheduler:
         shares = dict.fromkeys(Need, 0.0) | _SHARES | {Need.COMMAND: tuning.COMMAND_SHARE}
         is_full = self._pacer.lag_seconds > BEACON_PERIOD_SECONDS or not self.is_leasing
         shares[Need.PROBE] = tuning.MIN_SHARE * is_full
-        if self._pacer.lag_seconds >= self._grid.block_length:
+        if self._pacer.lag_seconds:
             shares[Need.ADMISSION] = tuning.COMMAND_SHARE
         # Until the frontier overflows its frames, it leaves more than that.
         needs = (

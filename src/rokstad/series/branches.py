@@ -112,6 +112,7 @@ class BranchRecorder:
             end = joined[index].start
             if joined[index].parent_id in (NO_PARENT, previous_id) or unknown[-1].start > end:
                 return None
+        may_skip &= all(each.stream_id != first.parent_id for each in joined)
         if first.parent_id != previous_id and not (
             may_skip and self._may_follow(branch, first, index)
         ):
