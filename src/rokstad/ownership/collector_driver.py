@@ -154,9 +154,8 @@ class CollectorDriver:
         tick = session.ticks.popleft()
         if tick.second <= self._fault.second:
             tick = replace(tick, arrivals=[])
-        can_transmit = tick.second == session.current_second and not session.ticks
         self._has_pending_tick = True
-        collector.process_tick(tick, self._store_result, can_transmit=can_transmit)
+        collector.process_tick(tick, self._store_result, session.get_beacon_deadline(tick.second))
 
     def confirm_merge(self, added: LinkSummary) -> None:
         """Pass on what the replicas' reports have shown to be durable."""

@@ -1,5 +1,6 @@
 """The collectors and predictors of one worker process."""
 
+import time
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -62,14 +63,17 @@ class CollectorHost:
         self,
         create_collector: Callable[..., LinkCollector] = LinkCollector,
         report_object: Callable[[int], None] = lambda _: None,
+        read_time: Callable[[], float] = time.monotonic,
     ) -> None:
         """`report_object` gets the id of the object that is about to run, and 0 after it."""
         self._create_collector, self._report_object = create_collector, report_object
+        self._read_time, self._round_start_time = read_time, 0.0
         self._collectors: dict[int, _HostedCollector] = {}
         self._predictors: dict[int, Neighbourhood] = {}
 
     def execute_round(self, frame: bytes) -> Iterator[tuple[msgspec.Raw, bool]]:
         """Yield each encoded result, and whether it is urgent. An exception gives a `Failure`."""
+        self._round_start_time = self._read_time()
         requests, ticks = messages.ROUND_DECODER.decode(frame)
         for object_id, request in requests:
             yield self._isolate_failure(self._execute_request, object_id, request)
@@ -94,7 +98,9 @@ class CollectorHost:
         hosted, tick = self._collectors[object_id], request.tick
         hosted.confirm_ticks(request.confirmed_second)
         collector = hosted.collector
-        step = collector.advance(tick.second, tick.arrivals, can_transmit=request.can_transmit)
+        # The gateway would drop a late beacon, and its empty slots would count as losses.
+        can_transmit = self._read_time() - self._round_start_time < request.transmit_seconds
+        step = collector.advance(tick.second, tick.arrivals, can_transmit=can_transmit)
         if records := [each for each in step.records if type(each) is not LostRange]:
             hosted.unconfirmed.append((tick.second, records))
         return messages.TickResult(

@@ -1,11 +1,15 @@
 """The owner's end of the stream of ticks from a gateway."""
 
+import math
 from collections import deque
 
 from rokstad.ownership.runtime import ShardContext
 from rokstad.protocol.link import Packet
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.replication import messages
+
+# A beacon is due a second after its tick. The rest is for the answer's way to the radio.
+_PLANNING_SECONDS = 0.6
 
 
 class GatewaySession:
@@ -27,6 +31,7 @@ class GatewaySession:
         self.ticks: deque[messages.Tick] = deque()
         # The second of the gateway's newest tick, as far as it is known.
         self.current_second: int | None = None
+        self._receipt_time = self.start_time
         self._received_second = self._answered_second = self.start_second
         # The seconds of the processed ticks whose records are not yet durable.
         self._uncommitted_seconds: deque[int] = deque()
@@ -47,8 +52,15 @@ class GatewaySession:
         for tick in batch.ticks:
             if tick.second > self._received_second:
                 self.ticks.append(tick)
-                self._received_second = tick.second
+                self._received_second, self._receipt_time = tick.second, self.contact_time
         self.current_second = batch.ticks[-1].second if batch.is_current else None
+
+    def get_beacon_deadline(self, second: int) -> float:
+        """Return the latest time to plan the beacon of a tick that has been taken from `ticks`."""
+        if second != self.current_second or self.ticks:
+            return -math.inf
+        # An accelerated radio waits for the answer.
+        return math.inf if self.reports_commits else self._receipt_time + _PLANNING_SECONDS
 
     def mark_processed(self, second: int, *, has_records: bool) -> None:
         self._answered_second = second

@@ -5,7 +5,7 @@ from functools import partial
 
 from rokstad.collector.status import LinkStatus, SensorStatus
 from rokstad.ownership import worker_messages as messages
-from rokstad.ownership.workers import RemoteObject
+from rokstad.ownership.workers import QueuedTick, RemoteObject
 from rokstad.protocol.rates import Limits
 from rokstad.protocol.records import Record
 from rokstad.replication.messages import Tick
@@ -23,6 +23,7 @@ class RemoteCollector:
         self._sensor_statuses: list[SensorStatus] = []
         self._duplicate_addresses: list[int] = []
         self._urgent_starts: dict[int, int] = {}
+        self._open_grants, self._beacon_second = request.open_grants, request.second
         remote.submit_request(request, partial(self._store_report, lambda: None))
 
     def get_status(self) -> LinkStatus | None:
@@ -59,14 +60,27 @@ class RemoteCollector:
             self.remote.submit_request(request, partial(self._store_report, on_refresh))
 
     def process_tick(
-        self, tick: Tick, on_result: Callable[[messages.TickResult], None], *, can_transmit: bool
+        self, tick: Tick, on_result: Callable[[messages.TickResult], None], deadline: float
     ) -> None:
+        """`deadline` is the latest time at which its worker may begin to plan a beacon."""
+
         def handle_result(result: messages.TickResult) -> None:
             self._duplicate_addresses = result.duplicate_addresses
+            self._open_grants = result.open_grants
+            self._beacon_second = tick.second if result.beacons else self._beacon_second
             on_result(result)
 
         self.submitted_second = tick.second
-        self.remote.submit_tick(tick, handle_result, can_transmit=can_transmit)
+        self.remote.submit_tick(QueuedTick(tick, deadline, self._rank_tick(tick)), handle_result)
+
+    def _rank_tick(self, tick: Tick) -> tuple[int, ...]:
+        """Links that are free to transmit go first, and of those the longest silent.
+
+        A lease has priority: it takes little CPU, and without it a link needs a grant per block.
+        """
+        grants, second = self._open_grants, tick.second
+        is_in_frame = grants is not None and grants.free_second > second
+        return is_in_frame, grants is None or grants.lease_end <= second, self._beacon_second
 
     def _store_report(self, on_refresh: Callable[[], None], report: messages.StatusReport) -> None:
         self._status = report.link

@@ -105,12 +105,13 @@ class Release(_Message):
 class LinkTick(_Message):
     """Advance a collector. The result is a `TickResult`.
 
-    The `TickResult.records` of its ticks up to `confirmed_second` are durable.
+    The `TickResult.records` of its ticks up to `confirmed_second` are durable. It may plan a beacon
+    only if it starts within `transmit_seconds` of the round's start.
     """
 
     collector_id: int
     tick: Tick
-    can_transmit: bool
+    transmit_seconds: float
     confirmed_second: int
 
 

@@ -27,6 +27,14 @@ _MAX_DEFERRAL_SECONDS = 2.0
 _MAX_UNSENT_REQUESTS = 4096
 
 
+class QueuedTick(NamedTuple):
+    """A round takes its ticks by rising `rank`. One that starts after `deadline` gets no beacon."""
+
+    tick: Tick
+    deadline: float
+    rank: tuple[int, ...]
+
+
 @dataclass(eq=False)
 class RemoteObject:
     """A collector or predictor in a worker. Once `is_closed`, it gets no callback."""
@@ -51,11 +59,11 @@ class RemoteObject:
             self.worker.submit_request(self, request, on_result)
 
     def submit_tick(
-        self, tick: Tick, on_result: Callable[[messages.TickResult], None], *, can_transmit: bool
+        self, queued: QueuedTick, on_result: Callable[[messages.TickResult], None]
     ) -> None:
         """Queue a collector's tick. Its previous one must have had its result."""
         if not self.is_closed:
-            self.worker.submit_tick(self, tick, on_result, can_transmit=can_transmit)
+            self.worker.submit_tick(self, queued, on_result)
 
     def confirm_ticks(self, second: int) -> None:
         """Note that the records of a collector's ticks up to `second` are durable."""
@@ -86,7 +94,7 @@ class Worker:
     is_stopping: bool = False
     # The next round.
     _requests: list[tuple[_PendingRequest, msgspec.Raw]] = field(default_factory=list)
-    _ticks: list[tuple[_PendingRequest, Tick, bool]] = field(default_factory=list)
+    _ticks: list[tuple[_PendingRequest, QueuedTick]] = field(default_factory=list)
     _send_deadline: float = math.inf
     # The requests and ticks of the current round that have no result yet.
     _pending: deque[_PendingRequest] = field(default_factory=deque)
@@ -133,13 +141,11 @@ class Worker:
     def submit_tick(
         self,
         target: RemoteObject,
-        tick: Tick,
+        queued: QueuedTick,
         on_result: Callable[[messages.TickResult], None],
-        *,
-        can_transmit: bool,
     ) -> None:
         now = self._send_deadline = self._clock.now
-        self._ticks.append((_PendingRequest(target, on_result, now), tick, can_transmit))
+        self._ticks.append((_PendingRequest(target, on_result, now), queued))
 
     def drain_frame(self) -> bytes | None:
         """Return the next round if the worker is idle and any part of the round is due."""
@@ -149,12 +155,11 @@ class Worker:
         for pending, request in self._requests:
             self._pending.append(pending)
             requests.append(request)
-        for pending, tick, can_transmit in self._ticks:
+        for pending, (tick, deadline, _) in sorted(self._ticks, key=lambda each: each[1].rank):
             if not (target := pending.target).is_closed:
                 self._pending.append(pending)
-                ticks.append(
-                    messages.LinkTick(target.id, tick, can_transmit, target.confirmed_second)
-                )
+                seconds = deadline - self._clock.now
+                ticks.append(messages.LinkTick(target.id, tick, seconds, target.confirmed_second))
         self._requests, self._ticks = [], []
         self._send_deadline, self._contact_time = math.inf, self._clock.now
         return messages.ENCODER.encode((requests, ticks))

@@ -63,12 +63,12 @@ class RecordingPool(WorkerPool):
                 self._history.events.append(Acknowledgement(link, [*blocks, *records]))
             submit_request(request, on_result)
 
-        def record_tick(tick, on_result, **options):
+        def record_tick(queued, on_result):
             def record_result(result):
-                unconfirmed[tick.second] = unpack_records(result.records)
+                unconfirmed[queued.tick.second] = unpack_records(result.records)
                 on_result(result)
 
-            submit_tick(tick, record_result, **options)
+            submit_tick(queued, record_result)
 
         def record_confirmation(second):
             for each in [each for each in unconfirmed if each <= second]:

@@ -38,7 +38,7 @@ class Site(Process):
         self._history = history
         self.checks_beacons = True
         # The commands with a coding. Any other only admits a device or sets its limits.
-        self.coding_count = 0
+        self.coding_count = self.late_beacon_count = 0
         self._beacon_sources: dict[str, tuple[str, Epoch]] = {}
         self._node_names = list(configuration.nodes)
         self._configs = {
@@ -67,7 +67,9 @@ class Site(Process):
 
     def receive_frame(self, sender: str, frame: bytes) -> None:
         for link, packet in self.host.receive_frame(sender, frame):
-            if self.fields[link].transmit_beacon(packet) and self.checks_beacons:
+            is_on_time = self.fields[link].transmit_beacon(packet)
+            self.late_beacon_count += not is_on_time
+            if is_on_time and self.checks_beacons:
                 self._record_commands(link, self._decode_beacon(sender, link, packet))
 
     def advance_time(self, now: float) -> None:

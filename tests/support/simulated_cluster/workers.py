@@ -7,6 +7,9 @@ from rokstad.ownership.collector_host import CollectorHost
 from rokstad.ownership.workers import WorkerPool
 from tests.support.simulated_cluster.scheduler import Process
 
+# A grant has three bytes, and takes as long to plan as its answer of 30 takes to decode.
+_BEACON_COST_FACTOR = 10
+
 
 class WorkerCrash(BaseException):
     """A collector raises this to end its worker, as a segmentation fault would."""
@@ -17,11 +20,15 @@ class WorkerHang(BaseException):
 
 
 class SimulatedWorkers:
-    """The workers of `node`. Their requests take no time, except that a fit takes `fit_seconds`."""
+    """The workers of `node`.
+
+    A fit takes `fit_seconds`, and a tick takes `byte_seconds` per byte of its packets.
+    """
 
     def __init__(self, node: Process) -> None:
         self._node = node
-        self.fit_seconds = 0.0
+        self.fit_seconds = self.byte_seconds = 0.0
+        self.busy_seconds = 0.0
 
     def attach_pool(self, pool: WorkerPool) -> None:
         """Serve the pool of a new node process."""
@@ -40,21 +47,38 @@ class SimulatedWorkers:
     def _answer_frame(self, worker_id: int, frame: bytes) -> None:
         if worker_id not in self.hosts:
             self.hosts[worker_id] = CollectorHost(
-                report_object=partial(setattr, self, "_object_id")
+                report_object=partial(setattr, self, "_object_id"),
+                read_time=lambda: self.busy_seconds,
             )
-        requests, _ = messages.ROUND_DECODER.decode(frame)
-        fit_count = sum(isinstance(request, messages.FitHistory) for _, request in requests)
+        requests, ticks = messages.ROUND_DECODER.decode(frame)
+        answers = []
         try:
-            results = [result for result, _ in self.hosts[worker_id].execute_round(frame)]
+            results = self.hosts[worker_id].execute_round(frame)
+            for request, (result, _) in zip([*requests, *ticks], results, strict=True):
+                seconds = self._compute_cost(request, result)
+                self.busy_seconds += seconds
+                if seconds or not answers:
+                    answers.append((seconds, []))
+                answers[-1][1].append(result)
         except (WorkerCrash, WorkerHang) as fault:
             self._blocked_object_ids[worker_id] = self._object_id
             if isinstance(fault, WorkerCrash):
                 self._end_worker(worker_id)
             return
-        receive_frame = partial(
-            self.pool.receive_frame, worker_id, messages.ENCODER.encode(results)
-        )
-        self._queue_output(worker_id, fit_count * self.fit_seconds, receive_frame)
+        for seconds, results in answers:
+            answer = messages.ENCODER.encode(results)
+            self._queue_output(
+                worker_id, seconds, partial(self.pool.receive_frame, worker_id, answer)
+            )
+
+    def _compute_cost(self, request, result) -> float:
+        if not isinstance(request, messages.LinkTick):
+            return self.fit_seconds * isinstance(request[1], messages.FitHistory)
+        if not self.byte_seconds:
+            return 0.0
+        beacons = messages.RESULT_DECODER.decode(result).beacons[:1]
+        packets = [*request.tick.arrivals, *beacons * _BEACON_COST_FACTOR]
+        return self.byte_seconds * sum(len(packet.payload) for packet in packets)
 
     def _end_worker(self, worker_id: int) -> None:
         self.hosts.pop(worker_id, None)
