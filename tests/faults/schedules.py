@@ -77,8 +77,8 @@ def install_schedule_log(directory: Path) -> None:
 
     def get_and_log_alert_packet(self, second):
         if packet := get_alert_packet(self, second):
-            block_length = self._provisioning.rotation.block_length
-            cells = AlertCells(self._airtime, self.settings.session.sensor_count, block_length)
+            rotation = self._provisioning.rotation
+            cells = AlertCells(self._airtime, self.settings.session.sensor_count, rotation)
             time_us = self.clock.to_link_time(packet.time_us)
             start_us = min(cells.list_starts(second), key=lambda each: abs(each - time_us))
             alert_cells.add((start_us, ALERT_BYTES))

@@ -41,6 +41,9 @@ static inline bool are_equal_sessions(const Session *a, const Session *b) {
 /* `tag_bits` is 0 for a packet without a tag. */
 static inline int32_t get_min_size(int tag_bits) { return tag_bits ? (tag_bits + 24) / 8 : 1; }
 
+/* The parity of the seconds in which a beacon can start. */
+static inline int64_t get_beacon_phase(const Provisioning *own) { return (own->offset + 1) % 2; }
+
 /* The function `at(end, rank)`. */
 static inline int64_t compute_address(const Provisioning *own, int64_t end, int64_t rank) {
     int64_t length = own->block_length;

@@ -38,7 +38,7 @@ int64_t compute_alert_period(const Provisioning *own) {
 
 int count_alert_cells(const Provisioning *own, int32_t address_count, int64_t second) {
     int64_t period = compute_alert_period(own);
-    if (period > 1) return (second + 1) % period == 0;
+    if (period > 1) return (second + 1 - get_beacon_phase(own)) % period == 0;
     int64_t standing_us = address_count * compute_cell(own, 32) / own->block_length;
     return standing_us + 2 * compute_cell(own, ALERT_BYTES) <= MICROSECONDS ? 2 : 1;
 }

@@ -144,9 +144,10 @@ bool receive_beacon(Sensor *sensor, const uint8_t *packet, int32_t size, int64_t
     const Provisioning *own = sensor->own;
     const Session *session = &sensor->settings.session;
     int64_t link_us = convert_to_link_time(&sensor->clock, local_us);
+    int64_t second = divide_floor(link_us + MICROSECONDS / 2, MICROSECONDS);
     int64_t previous_second = sensor->beacon.second;
     Beacon beacon = {
-        .second = 2 * divide_floor(link_us + MICROSECONDS / 2, 2 * MICROSECONDS),
+        .second = second - compute_modulo(second - get_beacon_phase(own), 2),
         .session = *session,
     };
     if (size > MAX_PACKET_BYTES || !parse_beacon(own, packet, size, &beacon)) return false;

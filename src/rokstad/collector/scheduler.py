@@ -123,7 +123,7 @@ class Scheduler:
         self._frame_end = self._beacon_second = self._session_second = self._sync_second = second
         # The previous owner may have just begun another frame as long as its last one.
         self.frame_seconds = frame_seconds
-        self._frame_end += second % BEACON_PERIOD_SECONDS + frame_seconds
+        self._frame_end += second - self.rotation.get_beacon_second(second) + frame_seconds
         self._sync_count, self._was_sync_full = _INITIAL_SYNC_BEACONS, False
         self.frontier, self._frontier_second = second, -UNBOUNDED
         self._kinds = [sensor.kind for sensor in config.sensors]
@@ -153,8 +153,7 @@ class Scheduler:
     def inherit_grants(self, grants: OpenGrants | None) -> None:
         """Avoid an earlier collector's `grants`. None stands for the longest frame and lease."""
         if grants is None:
-            beacon_second = self._second + BEACON_PERIOD_SECONDS
-            self._frame_end = beacon_second - self._second % BEACON_PERIOD_SECONDS
+            self._frame_end = self.rotation.get_beacon_second(self._second) + BEACON_PERIOD_SECONDS
             self._frame_end += self._pacer.longest_frame_seconds
             self._layout.inherit_lease(self._lease.stop, len(self.table.rows))
         else:
@@ -341,7 +340,7 @@ class Scheduler:
 
     def can_plan(self, second: int) -> bool:
         """Return whether a frame can start in the second after `second`."""
-        return second + 1 >= self._frame_end and (second + 1) % BEACON_PERIOD_SECONDS == 0
+        return self._frame_end <= second + 1 == self.rotation.get_beacon_second(second + 1)
 
     def plan_frame(
         self, biases: Sequence[Bias], other_requests: Iterable[Request]

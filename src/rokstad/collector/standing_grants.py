@@ -29,8 +29,8 @@ class StandingLayout:
     address_count: int
     _alert_us: int
     _block_length: int
-    # By address: the phase of its boundaries, and the arrays of `RateTable`.
-    _phases: IntArray
+    # By address: whether a beacon can share the second of its cell, and the arrays of `RateTable`.
+    _has_beacons: BoolArray
     _has_ends: BoolArray
     _cells: Annotated[IntArray, 3]
     _has_unknown_cells: BoolArray
@@ -43,11 +43,12 @@ class StandingLayout:
         # The end of an earlier collector's lease, or None after it.
         self.inherited_lease_end: int | None = None
         self._rotation, self._block_length = grid.rotation, grid.block_length
-        self._phases = np.array([each.phase for each in grid.positions], np.int64)
+        phases = np.array([each.phase for each in grid.positions]) - grid.rotation.beacon_phase
+        self._has_beacons = (phases | grid.block_length) % BEACON_PERIOD_SECONDS == 1
         self.polled_addresses = rates.polled_addresses
         self._cells, self._has_unknown_cells = rates.cells, rates.has_unknown_cells
         self._has_ends, self._is_gone_callback = np.array(has_ends, np.bool_), is_gone
-        self._alert_cells = AlertCells(airtime, self.address_count, grid.block_length)
+        self._alert_cells = AlertCells(airtime, self.address_count, grid.rotation)
         self._alert_us = self._alert_cells.duration_us
 
     @property
@@ -93,7 +94,7 @@ class StandingLayout:
         airtime, first = self.airtime, address % self._block_length
         if self._has_unknown_cell(first, address):
             return 0, 0
-        has_beacons = (self._phases[address] | self._block_length) % BEACON_PERIOD_SECONDS
+        has_beacons = self._has_beacons[address]
         first_us = airtime.delay_us + has_beacons * airtime.get_cell(SYNC_BEACON_BYTES)
         best, gap_start = (0, 0), -(-first_us // 1000)
         while gap_start < self._limit_ms:

@@ -1,6 +1,6 @@
 """When each sensor's blocks end, and how a second of airtime is divided.
 
-    | beacon copies, in even seconds | single grants | standing grants | alert cells |
+    | beacon copies, every other second | single grants | standing grants | alert cells |
 
 A standing grant carries the block that ends at `end` (exclusive) in the second `end - 1`.
 """
@@ -14,7 +14,7 @@ from rokstad.protocol.link import MICROSECONDS, LinkConfig, RadioBudget
 from rokstad.protocol.rates import StandingGrant
 from rokstad.structs import compiled_struct
 
-# Beacons start only in the seconds that are a multiple of this, so sensors sleep in between.
+# Beacons start only at this interval, so sensors sleep in between.
 BEACON_PERIOD_SECONDS = 2
 # The packets that one beacon grants lie within this many seconds.
 MAX_FRAME_SECONDS = 16
@@ -73,6 +73,15 @@ class Rotation(NamedTuple):
     block_length: int
     stride: int
     offset: int
+
+    @property
+    def beacon_phase(self) -> int:
+        """The parity of the beacons' seconds. Links differ, so that a node plans half at a time."""
+        return (self.offset + 1) % BEACON_PERIOD_SECONDS
+
+    def get_beacon_second(self, second: int) -> int:
+        """Return the last second up to `second` in which a beacon can start."""
+        return second - (second - self.beacon_phase) % BEACON_PERIOD_SECONDS
 
     def get_address(self, end: int, rank: int) -> int:
         """Return the sensor of `rank` that has a block boundary at `end`."""
@@ -161,7 +170,8 @@ class Airtime:
 class AlertCells:
     """The `count` cells that all sensors share for alerts. They take the last `duration_us`."""
 
-    def __init__(self, airtime: Airtime, sensor_count: int, block_length: int) -> None:
+    def __init__(self, airtime: Airtime, sensor_count: int, rotation: Rotation) -> None:
+        self._phase, block_length = rotation.beacon_phase, rotation.block_length
         self._cell_us, self._margin_us = airtime.get_cell(ALERT_BYTES), airtime.margin_us
         period = -(-self._cell_us // _MAX_ALERT_US)
         # With an even period, alerts fall into the seconds that have no beacon.
@@ -173,5 +183,5 @@ class AlertCells:
     def list_starts(self, second: int) -> range:
         """Return the link times at which an alert can start in `second`."""
         end_us = (second + 1) * MICROSECONDS + self._margin_us
-        has_cells = (second + 1) % self.period == 0
+        has_cells = (second + 1 - self._phase) % self.period == 0
         return range(end_us - has_cells * self.duration_us, end_us, self._cell_us)

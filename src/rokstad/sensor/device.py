@@ -29,7 +29,6 @@ from rokstad.protocol.ranges import Range
 from rokstad.protocol.rates import NO_LIMITS, Session
 from rokstad.protocol.schedule import (
     ALERT_BYTES,
-    BEACON_PERIOD_SECONDS,
     MAX_FRAME_SECONDS,
     MAX_LEASE_SECONDS,
     Airtime,
@@ -167,7 +166,7 @@ class Sensor:
         """Handle a downlink packet that ended at `local_us`. Return None if it is refused."""
         own, session = self._provisioning, self.settings.session
         second = (self.clock.to_link_time(local_us) + MICROSECONDS // 2) // MICROSECONDS
-        second -= second % BEACON_PERIOD_SECONDS
+        second = own.rotation.get_beacon_second(second)
         orders = _read_orders(payload, own.beacon_key, own.rotation, own.budget, second, session)
         if (
             orders is None
@@ -250,8 +249,8 @@ class Sensor:
             or self.admission.state is State.DISPLACED
         ):
             return None
-        length = self._provisioning.rotation.block_length
-        cells = AlertCells(self._airtime, self.settings.session.sensor_count, length)
+        rotation = self._provisioning.rotation
+        cells = AlertCells(self._airtime, self.settings.session.sensor_count, rotation)
         attempt_count = (second - self._crossings.attempt_second) // cells.period
         exponent = max(attempt_count // _BACKOFF_ATTEMPTS, attempt_count >= _CERTAIN_ATTEMPTS)
         choice_count = max(1 << min(exponent, _MAX_BACKOFFS), cells.count)

@@ -19,7 +19,7 @@ from rokstad.formats.scenario import (
 )
 from rokstad.protocol.grants import CLAIM_BYTES
 from rokstad.protocol.link import MICROSECONDS, LinkConfig, Packet
-from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
+from rokstad.protocol.schedule import Airtime, BlockGrid
 from rokstad.sensor.flash import DEFAULT_CAPACITY, create_memory_flash
 from rokstad.sensor.provisioning import provision_sensors
 from rokstad.simulation.hardware import Device, LimitWatch, Probes
@@ -121,7 +121,8 @@ class LinkField:
         self._send_ungranted_packets()
         for address in sorted(self._granted.pop(second, ())):
             self._send_granted_packets(self.devices[address])
-        self._listeners = self.devices if second % BEACON_PERIOD_SECONDS == 0 else []
+        has_beacons = self._grid.rotation.get_beacon_second(second) == second
+        self._listeners = self.devices if has_beacons else []
         self._log.listening_us += len(self._listeners) * self._airtime.get_cell(1)
         arrival_count = len(self._log.arrivals)
         while self._actions and self._actions[0][0] < (second + 1) * MICROSECONDS:
