@@ -266,3 +266,29 @@ def test_source_that_dies_during_a_recovery_delays_it_by_one_timeout(monkeypatch
             lambda: {returning.get_replica_state(link) for link in cluster.links} == {"recovered"},
             9,
         )
+
+
+def test_no_link_moves_while_every_node_is_overloaded():
+    with run_cluster(link_count=LINK_COUNT, sensor_count=20, sample_count=200) as cluster:
+        cluster.clients.is_enabled = False
+        owners = dict(zip(cluster.links, cycle("ABCDE")))
+        cluster.coordinator.owners.update(owners)
+        cluster.run_for(30)
+        for node in cluster.nodes.values():
+            node.workers.byte_seconds = 0.01
+        cluster.run_for(60)
+        assert all(node.workers.busy_seconds > 30 for node in cluster.nodes.values())
+        assert cluster.coordinator.owners == owners
+        for node in cluster.nodes.values():
+            node.workers.byte_seconds = 0.0
+
+
+def test_overloaded_worker_plans_no_late_beacon():
+    options = {"node_count": 1, "replica_count": 1, "max_age": 60, "sample_count": 200}
+    with run_cluster(link_count=40, sensor_count=10, **options) as cluster:
+        workers = cluster.nodes["A"].workers
+        workers.byte_seconds = 0.0008
+        cluster.run_for(100)
+        assert workers.busy_seconds > 60
+        assert cluster.site.late_beacon_count == 0
+        workers.byte_seconds = 0.0

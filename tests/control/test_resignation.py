@@ -26,40 +26,25 @@ class MemoryEtcd:
         return True
 
 
-def create_memberships():
+def test_link_visits_every_replica_also_after_all_have_resigned():
     configuration, etcd = build_configuration(5, link_count=1), MemoryEtcd()
     contexts, memberships = {}, []
     for lease_id, name in enumerate(configuration.nodes, 1):
-        context = Mock(configuration=configuration, owners={}, live_nodes=set())
+        context = Mock(
+            configuration=configuration,
+            owners={},
+            live_nodes=set(),
+            resigned_links=set(),
+            shed_links={},
+        )
         context.name, context.transport.refusal_times = name, {}
-        context.resigned_links, context.shed_links = set(), set()
         contexts[name] = context
         memberships.append(Membership(context, etcd, Mock(lease_id=lease_id)))
-    return contexts, memberships
-
-
-def test_shed_link_stays_once_every_replica_is_overloaded():
-    contexts, memberships = create_memberships()
-
-    async def shed_link():
-        for membership in 3 * memberships:
-            await membership.refresh_state()
-        owner = contexts["node-00"].owners["link-0"]
-        contexts[owner].shed_links.add("link-0")
-        return owner
-
-    owners = [asyncio.run(shed_link()) for _ in range(10)]
-    assert set(owners[:5]) == contexts.keys()
-    assert set(owners[4:]) == {owners[4]}
-
-
-def test_link_visits_every_replica_also_after_all_have_resigned():
-    contexts, memberships = create_memberships()
 
     async def resign_link():
         for membership in 3 * memberships:
             await membership.refresh_state()
-        owner = contexts["node-00"].owners["link-0"]
+        owner = context.owners["link-0"]
         contexts[owner].resigned_links.add("link-0")
         return owner
 

@@ -57,8 +57,8 @@ class NodeContext:
     live_nodes: frozenset[str] = frozenset()
     # Links that this node cannot collect. Each passes to another live replica, if there is one.
     resigned_links: set[str] = field(default_factory=set)
-    # Links for which it is too slow. Each passes only to a replica that is not overloaded too.
-    shed_links: set[str] = field(default_factory=set)
+    # Links for which it is too slow. The values are the replicas that have accepted them.
+    shed_links: dict[str, str] = field(default_factory=dict)
     # Each returns the current problem of a service, if any, as in `NodeHealth.problems`.
     health_checks: dict[Component, Callable[[], str | None]] = field(default_factory=dict)
     # Whether this node should run an etcd member, and that has not voted since it last started.

@@ -63,7 +63,7 @@ class DataPlane:
         # By link: its sensors in the last configuration, and their identities.
         self._identity_cache: dict[str, tuple[Sequence[SensorInfo], Identities]] = {}
         self._transfers = TransferScheduler()
-        self._shedder = LoadShedder(runtime.name, runtime.rng)
+        self.shedder = LoadShedder(runtime.name, runtime.rng)
         self._side_information = SideInformation(runtime, configuration)
         self.apply_configuration(configuration, {}, Freshness.UNCHECKED)
 
@@ -121,7 +121,7 @@ class DataPlane:
         self._configuration, self._placements = configuration, configuration.placements
         self._link_configs = {}
         self._side_information.apply_configuration(configuration, dict(owners))
-        self._shedder.set_owners(owners)
+        self.shedder.set_owners(owners)
         # The data of a link that is not configured stays on disk: the configuration may be old.
         for link in [link for link in self._shards if link not in self._placements]:
             self._shards.pop(link).release_roles()
@@ -161,7 +161,7 @@ class DataPlane:
         self._runtime.advance_time(now)
         self._runtime.workers.advance_time()
         self._transfers.advance_time()
-        for link in self._shedder.record_step(now, self._runtime.workers.get_delay()):
+        for link in self.shedder.record_step(now, self._runtime.workers.get_delay()):
             self._runtime.events.append(ResignationRequested(link, "overloaded"))
         includes_idle = self._idle_timer.poll_expiry()
         self._side_information.advance_time(includes_idle=includes_idle)

@@ -17,6 +17,7 @@ from rokstad.ownership import events
 from rokstad.ownership.collector_failures import CollectorFailures
 from rokstad.ownership.data_plane import DataPlane
 from rokstad.ownership.disk_threads import DiskThreads
+from rokstad.ownership.link_offers import LinkOffers
 from rokstad.ownership.load_monitor import LoadMonitor
 from rokstad.ownership.owner import REQUEST_TIMEOUT_SECONDS, Owner
 from rokstad.ownership.ownership_transfers import PREPARE_OWNERSHIP
@@ -74,6 +75,7 @@ class DataPlaneService:
         self._rounds = RoundScheduler()
         self._pacer = WritePacer(self.workers, runtime.disk, self._rounds.request_round)
         self._requests: dict[str, set[asyncio.Future[bool]]] = {}
+        self._offers = LinkOffers(context, self._plane.shedder.accept_link)
         self._change_committer = ChangeCommitter(context)
         self._disk = DiskThreads(
             context.store, self._plane.finish_disk_operation, self._rounds.queue_input
@@ -228,10 +230,11 @@ class DataPlaneService:
         for event in output.events:
             if isinstance(event, ChangeReady):
                 self._change_committer.report_change(event)
+            elif isinstance(event, events.ResignationRequested) and event.reason == "overloaded":
+                self._offers.offer_link(event.link)
             elif isinstance(event, events.ResignationRequested):
                 _logger.warning("ownership_resigned", link=event.link, reason=event.reason)
-                context, is_shed = self._context, event.reason == "overloaded"
-                (context.shed_links if is_shed else context.resigned_links).add(event.link)
+                self._context.resigned_links.add(event.link)
             elif isinstance(event, events.CollectorFailed):
                 self.failures.record_failure(event.link, event.failure)
             else:

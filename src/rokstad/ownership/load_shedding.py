@@ -1,7 +1,8 @@
-"""When an owner that is too slow for its links gives some of them to other replicas. No I/O.
+"""When an owner that is too slow offers links to other replicas, and when one accepts. No I/O.
 
-A link's beacon must be ready within a second of its tick. An owner that needs longer transmits
-none, so its links stall although it has a majority and a lease.
+A link's beacon must be ready within a second of its tick, so the links of a slow owner stall
+although it has a majority and a lease. But a change of owner costs more CPU than a minute of
+collection. So a link moves only to a node that has spare time, and to each one at a time.
 """
 
 import math
@@ -10,11 +11,11 @@ from collections.abc import Mapping
 
 # A node is slow while an input waits this long for its event loop and its worker.
 _MAX_DELAY_SECONDS = 0.5
-# It sheds links after this much more slow than normal time.
+# It offers links after this much more slow than normal time.
 _OVERLOAD_SECONDS = 10.0
-# It sheds this share of its links first, and after each further interval twice the previous one.
-_FIRST_SHARE = 0.1
-_SHED_INTERVAL_SECONDS = 5.0
+# At this interval it offers a share of its links, and accepts one of another node.
+_INTERVAL_SECONDS = 5.0
+_OFFERED_SHARE = 0.25
 
 
 class LoadShedder:
@@ -25,27 +26,35 @@ class LoadShedder:
         self._links: set[str] = set()
         self._step_time = math.inf
         self._slow_seconds = 0.0
-        self._share = _FIRST_SHARE
+        # The time since the node last accepted a link, or was half as slow as the limit.
+        self._spare_seconds = 0.0
 
     def set_owners(self, owners: Mapping[str, str]) -> None:
         """Follow an election. The training of a new link's predictor is no lasting overload."""
         links = {link for link, owner in owners.items() if owner == self._name}
-        if links - self._links and self._share == _FIRST_SHARE:
+        if links - self._links:
             self._slow_seconds = 0.0
         self._links = links
 
+    def accept_link(self) -> bool:
+        """Return whether this node takes a link that another one offers."""
+        if self._spare_seconds < _INTERVAL_SECONDS or self._slow_seconds:
+            return False
+        self._spare_seconds = 0.0
+        return True
+
     def record_step(self, now: float, worker_delay_seconds: float) -> list[str]:
-        """Return the links to shed. `now` is the machine's monotonic time."""
+        """Return the links to offer. `now` is the machine's monotonic time."""
         step_seconds, self._step_time = max(now - self._step_time, 0.0), now
-        is_slow = step_seconds + worker_delay_seconds > _MAX_DELAY_SECONDS
+        delay_seconds = step_seconds + worker_delay_seconds
         # Nor is one pause of the process, or a jump of the clock.
-        step_seconds = min(step_seconds, _SHED_INTERVAL_SECONDS)
-        self._slow_seconds += step_seconds if is_slow else -step_seconds
-        if self._slow_seconds <= 0:
-            self._slow_seconds, self._share = 0.0, _FIRST_SHARE
+        step_seconds = min(step_seconds, _INTERVAL_SECONDS)
+        is_spare = delay_seconds <= _MAX_DELAY_SECONDS / 2
+        self._spare_seconds = self._spare_seconds + step_seconds if is_spare else 0.0
+        change = step_seconds if delay_seconds > _MAX_DELAY_SECONDS else -step_seconds
+        self._slow_seconds = max(self._slow_seconds + change, 0.0)
         if self._slow_seconds < _OVERLOAD_SECONDS:
             return []
-        share, self._share = self._share, min(2 * self._share, 1.0)
-        self._slow_seconds = _OVERLOAD_SECONDS - _SHED_INTERVAL_SECONDS
-        # They are random, since some may have no replica with spare capacity.
-        return self._rng.sample(sorted(self._links), math.ceil(share * len(self._links)))
+        self._slow_seconds = _OVERLOAD_SECONDS - _INTERVAL_SECONDS
+        # They are random, since some may have no replica with spare time.
+        return self._rng.sample(sorted(self._links), math.ceil(_OFFERED_SHARE * len(self._links)))

@@ -45,8 +45,6 @@ class Coordinator:
         self.false_leases: set[str] = set()
         # Links that keep their owner, as while a successor warms up.
         self.deferred_links: set[str] = set()
-        # As in `Membership`, the time until which each node that has shed a link is avoided.
-        self._overload_deadlines: dict[str, float] = {}
         for node in nodes.values():
             node.send_control_event = self._receive_event
         scheduler.call_later(0.0, self._run_round)
@@ -120,8 +118,9 @@ class Coordinator:
             self.submit_edit(name, partial(complete_changes, {event}))
         elif self.owners[event.link] == name:
             others = [other for other in self._list_candidates(event.link) if other != name]
-            now = self._scheduler.now
-            unloaded = [other for other in others if self._overload_deadlines.get(other, 0) <= now]
-            if event.reason == "overloaded":
-                self._overload_deadlines[name], others = now + 30, []
-            self.owners[event.link] = self._scheduler.rng.choice(unloaded or others or [name])
+            successor = self._scheduler.rng.choice(others or [name])
+            node = self._nodes[successor]
+            if event.reason != "overloaded" or (
+                node.is_running and node.plane.shedder.accept_link()
+            ):
+                self.owners[event.link] = successor

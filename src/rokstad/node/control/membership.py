@@ -45,9 +45,6 @@ _REBALANCE_SECONDS = 5.0
 _PING_TIMEOUT_SECONDS = LEASE_TTL_SECONDS - RENEWAL_SECONDS
 # A node's key has a value for this long after it resigned a link. Rebalancing avoids such nodes.
 _RESIGNED_SECONDS = 600.0
-# That value begins with `_OVERLOADED` for this long after it shed one.
-_OVERLOADED_SECONDS = 30.0
-_OVERLOADED = b"overloaded"
 
 _logger = structlog.get_logger()
 
@@ -68,7 +65,7 @@ class Membership:
         self._election_inputs: object = None
         # The start of the last read that showed this node as live, with its lease and version.
         self._live_read: Renewal | None = None
-        self._fast_poll_deadline = self._resigned_deadline = self._overloaded_deadline = 0.0
+        self._fast_poll_deadline = self._resigned_deadline = 0.0
         self._rebalance_deadline = 0.0
         self._resignation_count = 0
         self._is_pinging = False
@@ -251,30 +248,32 @@ class Membership:
         name, lease_id = self._context.name, self._lease.lease_id
         entry = self._nodes.get(name, EtcdEntry(NODE_PREFIX + name.encode()))
         # Each resignation changes the value, so `mod_revision` orders nodes by their latest one.
-        now = time.monotonic()
-        state = _OVERLOADED if now < self._overloaded_deadline else b"resigned"
-        value = (
-            b"%b %d" % (state, self._resignation_count) if now < self._resigned_deadline else b""
-        )
+        has_resigned = time.monotonic() < self._resigned_deadline
+        value = b"resigned %d" % self._resignation_count if has_resigned else b""
         if lease_id is not None and (entry.lease, entry.value) != (lease_id, value):
             await self._write_entry(entry, value, lease_id)
 
     async def _update_owners(self) -> None:
         context = self._context
-        for links in context.resigned_links, context.shed_links:
-            links -= {link for link in links if context.owners.get(link) != context.name}
-        resigned = context.resigned_links | context.shed_links
+        resigned = {
+            link for link in context.resigned_links if context.owners.get(link) == context.name
+        }
+        context.resigned_links.intersection_update(resigned)
         owners = self._elect_owners() if self.is_coordinator() else None
         if owners is not None:
             owners = self._transfers.defer_transfers(owners)
         if resigned:
             owners = self._pass_links(owners or context.owners, resigned)
+        # They are not repeated after a conflict, since the successors' spare time may have ended.
+        shed, context.shed_links = context.shed_links, {}
+        if shed := {link: shed[link] for link in shed if context.owners.get(link) == context.name}:
+            self._resigned_deadline = time.monotonic() + _RESIGNED_SECONDS
+            owners = {**(owners or context.owners), **shed}
         if owners is not None and (owners != context.owners or not self._owners_entry.value):
             self._election_inputs = None
             if not await self._write_entry(self._owners_entry, encode_compressed(owners)):
                 return
-        context.resigned_links -= resigned
-        context.shed_links -= resigned
+        context.resigned_links.difference_update(resigned)
 
     def _is_registration_pending(self, now: float) -> bool:
         """Return whether nodes without a lease may only be slower to register than this one.
@@ -316,24 +315,17 @@ class Membership:
         context = self._context
         self._resigned_deadline = time.monotonic() + _RESIGNED_SECONDS
         self._resignation_count += 1
-        if context.shed_links:
-            self._overloaded_deadline = time.monotonic() + _OVERLOADED_SECONDS
         others = context.live_nodes - {context.name}
-        # An overloaded node that took a shed link would only add the cost of a failover.
-        unloaded = {name for name in others if not self._nodes[name].value.startswith(_OVERLOADED)}
         # Two nodes with the same fault must not pass a link back and forth.
         preferred = {name for name in others if not self._nodes[name].value}
-        successors = {}
-        for link in links & context.configuration.placements.keys():
-            replicas = set(context.configuration.placements[link].owner_candidates)
-            fallback = others if link in context.resigned_links else set()
-            if candidates := replicas & unloaded or replicas & fallback:
-                successors[link] = min(candidates, key=lambda name: self._nodes[name].mod_revision)
+        successors = {
+            link: min(candidates, key=lambda name: self._nodes[name].mod_revision)
+            for link in links & context.configuration.placements.keys()
+            if (candidates := others & set(context.configuration.placements[link].owner_candidates))
+        }
         successors |= elect_owners(context.configuration, self.get_groups(), owners, preferred)
-        passed = {link: successors[link] for link in links & successors.keys()}
-        if passed:
-            _logger.warning("links_resigned", links=sorted(passed))
-        return {**owners, **passed}
+        _logger.warning("links_resigned", links=sorted(links))
+        return {**owners, **{link: successors[link] for link in links & successors.keys()}}
 
     async def _write_entry(self, entry: EtcdEntry, value: bytes, lease_id: int = 0) -> bool:
         is_written = await self._etcd.compare_and_put(entry, value, lease_id=lease_id)
