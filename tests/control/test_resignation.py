@@ -50,3 +50,27 @@ def test_link_visits_every_replica_also_after_all_have_resigned():
 
     for _ in range(3):
         assert {asyncio.run(resign_link()) for _ in contexts} == contexts.keys()
+
+
+def test_shed_link_goes_to_the_replica_that_accepted_it():
+    configuration, etcd = build_configuration(3, link_count=1), MemoryEtcd()
+    contexts = {
+        name: Mock(configuration=configuration, owners={}, live_nodes=set(), resigned_links=set())
+        for name in configuration.nodes
+    }
+
+    async def shed_link():
+        memberships = []
+        for lease_id, (name, context) in enumerate(contexts.items(), 1):
+            context.name, context.transport.refusal_times, context.shed_links = name, {}, {}
+            memberships.append(Membership(context, etcd, Mock(lease_id=lease_id)))
+        for membership in 3 * memberships:
+            await membership.refresh_state()
+        owner = context.owners["link-0"]
+        successor = max(contexts.keys() - {owner})
+        contexts[owner].shed_links["link-0"] = successor
+        for membership in 3 * memberships:
+            await membership.refresh_state()
+        assert [each.owners["link-0"] for each in contexts.values()] == [successor] * 3
+
+    asyncio.run(shed_link())
