@@ -161,7 +161,7 @@ class DataPlane:
         self._runtime.advance_time(now)
         self._runtime.workers.advance_time()
         self._transfers.advance_time()
-        for link in self.shedder.record_step(now, self._runtime.workers.get_delay()):
+        for link in self.shedder.record_step(now, self._runtime.workers.get_queueing_delay()):
             self._runtime.events.append(ResignationRequested(link, "overloaded"))
         includes_idle = self._idle_timer.poll_expiry()
         self._side_information.advance_time(includes_idle=includes_idle)

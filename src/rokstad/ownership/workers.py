@@ -25,6 +25,8 @@ _MIN_SENSORS_PER_WORKER = 1500
 _MAX_DEFERRAL_SECONDS = 2.0
 # A worker with this many unsent requests gets no further one that it can do without.
 _MAX_UNSENT_REQUESTS = 4096
+# A worker that has many short requests answers some of them within this time.
+_BLOCKED_SECONDS = 1.0
 
 
 class QueuedTick(NamedTuple):
@@ -99,7 +101,7 @@ class Worker:
     # The requests and ticks of the current round that have no result yet.
     _pending: deque[_PendingRequest] = field(default_factory=deque)
     # The time of the latest frame to or from the worker.
-    _contact_time: float = 0.0
+    contact_time: float = 0.0
 
     @property
     def sensor_count(self) -> int:
@@ -119,7 +121,7 @@ class Worker:
     @property
     def is_overdue(self) -> bool:
         """Whether it has been silent for longer than any pending request may take."""
-        seconds, pending = self._clock.now - self._contact_time, self._pending
+        seconds, pending = self._clock.now - self.contact_time, self._pending
         return bool(pending) and all(seconds > each.target.timeout_seconds for each in pending)
 
     def get_delay(self) -> float:
@@ -161,11 +163,11 @@ class Worker:
                 seconds = deadline - self._clock.now
                 ticks.append(messages.LinkTick(target.id, tick, seconds, target.confirmed_second))
         self._requests, self._ticks = [], []
-        self._send_deadline, self._contact_time = math.inf, self._clock.now
+        self._send_deadline, self.contact_time = math.inf, self._clock.now
         return messages.ENCODER.encode((requests, ticks))
 
     def receive_frame(self, frame: bytes) -> None:
-        self._contact_time = self._clock.now
+        self.contact_time = self._clock.now
         for encoded in messages.ANSWER_DECODER.decode(frame):
             target, on_result, _ = self._pending.popleft()
             if target.is_closed:
@@ -201,6 +203,12 @@ class WorkerPool:
     def get_delay(self) -> float:
         """Return the largest `Worker.get_delay` of the shared workers."""
         return max(map(Worker.get_delay, self._list_shared_workers()), default=0.0)
+
+    def get_queueing_delay(self) -> float:
+        """Like `get_delay`, without a worker that one long request blocks, which is no overload."""
+        now, workers = self._clock.now, self._list_shared_workers()
+        answering = (each for each in workers if now - each.contact_time < _BLOCKED_SECONDS)
+        return max(map(Worker.get_delay, answering), default=0.0)
 
     def choose_worker(self, *, is_exclusive: bool) -> Worker:
         """Return the worker for a new predictor and its collectors."""
