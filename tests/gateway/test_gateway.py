@@ -9,6 +9,7 @@ from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.gateway.host import GatewayHost
 from rokstad.gateway.link import MAX_BUFFERED_TICKS
 from rokstad.protocol.link import Packet, RadioBudget
+from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.rates import Epoch
 from rokstad.replication import messages
 from rokstad.replication.frames import GATEWAY_REQUEST_DECODER, Outbox, decode_frame
@@ -166,6 +167,19 @@ def test_duplicated_reply_is_transmitted_once(nodes):
     nodes.attach_old_owner(2)
     actual = [nodes.answer_ticks("A", OLD_EPOCH, second, 0) for second in (1, 1, 2)]
     assert actual == [[("link", BEACON)], [], [("link", BEACON)]]
+
+
+def test_delayed_reply_does_not_replace_the_grants_of_a_later_beacon(nodes):
+    nodes.attach_old_owner(3)
+    grants = {second: OpenGrants(second + 2, 0, 1, (0, 0)) for second in (3, 1)}
+    replies = (
+        messages.TickReply(nodes.session, OLD_EPOCH, second, 0, [BEACON], grants[second])
+        for second in grants
+    )
+    assert [nodes.send_reply("A", reply) for reply in replies] == [[("link", BEACON)], []]
+    nodes.drain_requests()
+    nodes.host.submit_tick("link", 4, [])
+    assert [request.open_grants for _, request in nodes.drain_requests()] == [grants[3]]
 
 
 def test_silent_nodes_get_one_resend_and_a_query_every_two_seconds(nodes):

@@ -72,8 +72,8 @@ class Gateway:
         self._silent_owners: set[int] = set()
         self._newest_second: int | None = None
         self._open_grants: OpenGrants | None = None
-        # The last reply with beacons. A duplicate of it must not go on air.
-        self._beacon_reply: messages.TickReply | None = None
+        # The tick of the newest beacon. A delayed reply must not replace its open grants.
+        self._beacon_tick_second = -math.inf
         self._packet_counts: deque[int] = deque(maxlen=messages.RECENT_TICKS)
         self._progress_time = clock.now
         self._resend_timer = RetryTimer(clock, 0.4, 1.6)
@@ -177,9 +177,9 @@ class Gateway:
         while self._answered and self._answered[0].second <= reply.committed_second:
             self._answered.popleft()
         self._send_ticks()
-        if not reply.beacons or reply == self._beacon_reply:
+        if not reply.beacons or reply.answered_second <= self._beacon_tick_second:
             return []
-        self._beacon_reply, self._open_grants = reply, reply.open_grants
+        self._beacon_tick_second, self._open_grants = reply.answered_second, reply.open_grants
         return reply.beacons
 
     def advance_time(self, nodes: Sequence[str]) -> None:
