@@ -52,6 +52,8 @@ class _Order:
     bounds: Range | None = None
     is_long: bool = False
     is_probe: bool = False
+    # The second of its last cell, whose packet the next frame does not wait for.
+    cell_second: int = -UNBOUNDED
 
 
 class EnvelopePlanner:
@@ -70,7 +72,7 @@ class EnvelopePlanner:
         cell_seconds = airtime.get_cell(HEADER_BYTES + _MIN_BODY_BYTES) / MICROSECONDS
         self._probe_interval = max(cell_seconds / tuning.SHAKING_PROBE_SHARE, ROUGHNESS_SECONDS)
         # Whether the link has not caught up since it last shook.
-        self._has_shaken = False
+        self.has_shaken = False
         # The least lag since the last round, or None until the first lag is known.
         self._least_lag: int | None = None
 
@@ -88,8 +90,8 @@ class EnvelopePlanner:
             if round_end > frontier:
                 self._start_round(round_end - 2 * length)
         self._least_lag = min(self._least_lag, lag)
-        self._has_shaken = detector.is_shaking or (self._has_shaken and block_lag > 0)
-        detector.is_disrupted = self._has_shaken or length // 4 < block_lag < length
+        self.has_shaken = detector.is_shaking or (self.has_shaken and block_lag > 0)
+        detector.is_disrupted = self.has_shaken or length // 4 < block_lag < length
         has_fallen_behind = lag - self._least_lag >= max(tuning.ENVELOPE_BLOCKS * length, lag // 5)
         if has_fallen_behind or (self._was_shaking and not detector.is_shaking):
             self._least_lag = lag
@@ -100,7 +102,7 @@ class EnvelopePlanner:
             self._order_probes(min(count, 2), second, list(detector.indicators))
         elif block_lag <= length // 2:
             return
-        elif self._has_shaken and second - self._probe_second >= ROUGHNESS_SECONDS:
+        elif self.has_shaken and second - self._probe_second >= ROUGHNESS_SECONDS:
             self._order_probes(1, second, list(detector.indicators))
         elif second - self._probe_second >= self._probe_interval:
             self._order_probes(1, second, range(len(self._sensors)))
@@ -122,7 +124,7 @@ class EnvelopePlanner:
 
     def find_range(self, row: SensorRow, second: int) -> Range | None:
         """Return the range of the envelope that `row` is asked for. An open one ends at 0."""
-        if (order := self._orders.get(row.address)) is None:
+        if (order := self._orders.get(row.address)) is None or second <= order.cell_second:
             return None
         series = row.series
         if series.start is None or not row.rate.stream_id:
@@ -147,6 +149,11 @@ class EnvelopePlanner:
         size = min(body_size + (tag_bits + 7) // 8, max_size)
         terms = Terms(GrantKind.ENVELOPE, tag_bits)
         return Grant(row.address, terms, size, *seconds, bounds=order.bounds)
+
+    def record_cell(self, address: int, second: int) -> None:
+        """Note that the sensor has a cell for its envelope in `second`."""
+        if order := self._orders.get(address):
+            order.cell_second = second
 
     def record_block(self, event: events.BlockDecoded) -> None:
         """Observe the roughness of a decoded block."""
@@ -208,7 +215,7 @@ class EnvelopePlanner:
         is_suspicious = self.detector.record_observation(address, report.end, report.roughness)
         if is_suspicious and is_single:
             addresses = (
-                [*self.detector.indicators] if self._has_shaken else range(len(self._sensors))
+                [*self.detector.indicators] if self.has_shaken else range(len(self._sensors))
             )
             self._order_probes(_CONFIRMATION_COUNT, report.end, addresses, report.end)
 

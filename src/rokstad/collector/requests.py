@@ -32,8 +32,6 @@ from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 _FRONTIER_BLOCKS = tuning.FRONTIER_BLOCKS + 2
 # However long a round takes, newest readings are requested as if it took this many block lengths.
 _MAX_ROUND_BLOCKS = 5
-# A backlog of fewer block lengths than this is short.
-_SHORT_BACKLOG_BLOCKS = 7
 # Of this many attempts at a stream report, one is an identity report.
 _IDENTITY_PERIOD = 3
 # An urgent block has at least this many seconds.
@@ -163,10 +161,7 @@ class RequestFinder:
             return 0
         length = self.grid.block_length
         round_seconds = min(self.sweep.round_seconds, _MAX_ROUND_BLOCKS * length)
-        # Reports would prolong a short backlog by far more than they shorten the ages.
-        if self.second - self.frontier < _SHORT_BACKLOG_BLOCKS * length:
-            return tuning.SHORT_BACKLOG_TIMEOUT_ROUNDS * round_seconds
-        return tuning.TRAILER_TIMEOUT_ROUNDS * round_seconds
+        return self.sweep.round_factor * tuning.TRAILER_TIMEOUT_ROUNDS * round_seconds
 
     def find_block_request(self, row: SensorRow, first: int) -> Request | None:
         """Return the request for the sensor's next seconds from `first` on, if they are due.

@@ -533,7 +533,8 @@ class Scheduler:
     def _get_max_length(self, row: SensorRow) -> int:
         """Return the seconds that suit one packet of the sensor, and at least a block length."""
         length = self._grid.block_length
-        if not self._sizer.allows_long_blocks(row.address):
+        # After shaking, the packets that short blocks add cost more than a sooner model saves.
+        if not (self._sizer.allows_long_blocks(row.address) or self._envelopes.has_shaken):
             return length
         used_share = self.estimate_load() if self.is_leasing else self._layout.alert_share
         room_us = round(max(1 - used_share, 0.1) * tuning.MAX_PACKET_SHARE * MICROSECONDS)
@@ -555,6 +556,7 @@ class Scheduler:
                 and get_block_id(grant) not in table.rows[grant.address].blocks
             ]
             self._sweep.record_frame(frame, new_grants, packet_seconds)
+        self._sweep.round_factor = tuning.SHAKEN_ROUND_FACTOR if self._envelopes.has_shaken else 1
         header_share = get_cell(HEADER_BYTES) / MICROSECONDS / self._grid.block_length
         self._sweep.follow_lag(
             self._second, self._pacer.lag_seconds, table.reachable_count, packet_seconds,
@@ -704,6 +706,8 @@ class Scheduler:
                     search_second = max(search_second, grant.end + pacer.wait_seconds // 3)
             else:
                 row.answer_seconds[kind] = beacon.second
+                if kind == GrantKind.ENVELOPE:
+                    self._envelopes.record_cell(grant.address, second)
                 if kind in STREAM_KINDS:
                     row.awaits_stream = kind == GrantKind.STREAM_REPORT or row.stream_attempts > 0
                     row.stream_attempts = max(row.stream_attempts - 1, 0)

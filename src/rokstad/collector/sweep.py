@@ -42,6 +42,8 @@ class Sweep:
         self._rank_count = math.ceil(len(grid.positions) / grid.block_length)
         self.is_active, self.grid_second = False, -UNBOUNDED
         self.length, self.round_seconds = float(self._max_length), self._target_seconds
+        # By how much a round may exceed the time that `max_newest_age` allows.
+        self.round_factor = 1.0
         # The earliest end of the next blocks, and the fraction of the rotation that ends there.
         self._head, self._phase = 0, 0.0
         # Decaying sums over the new blocks, and the airtime that grows with their lengths.
@@ -98,7 +100,7 @@ class Sweep:
         """Adjust the rounds, given the `age` that a newest reading had when it was replaced."""
         limit = self._max_newest_age
         # An older one is from before the rounds.
-        if age < 1.5 * limit:
+        if age < 1.5 * limit and self.round_factor == 1:
             error = tuning.LATE_NEWEST_SHARE * age - min(max(age - limit, 0), limit / 6)
             target = self._target_seconds + tuning.ROUND_GAIN * error / len(self._grid.positions)
             self._target_seconds = min(
@@ -150,7 +152,8 @@ class Sweep:
         fixed_seconds, block_length = sensor_count * packet_seconds, self._grid.block_length
         slope = max(sensor_count * self._get_cost(), 1e-3)
         lasting_slope = min(sensor_count * self._lasting_cost, slope)
-        timely_length = (self._target_seconds - fixed_seconds) / slope
+        target_seconds = self.round_factor * self._target_seconds
+        timely_length = (target_seconds - fixed_seconds) / slope
         draining_length = fixed_seconds / max(1 / tuning.MIN_SWEEP_SPEED - lasting_slope, 1e-3)
         # Near the present, the ends move closer together, so that none waits for its samples.
         max_length: float = min(
@@ -161,4 +164,4 @@ class Sweep:
         if self._byte_count > 0:
             max_length = min(max_length, max_size * self._reading_count / self._byte_count)
         self.length = max(min(max(timely_length, draining_length), max_length), block_length)
-        self.round_seconds = max(fixed_seconds + lasting_slope * self.length, self._target_seconds)
+        self.round_seconds = max(fixed_seconds + lasting_slope * self.length, target_seconds)

@@ -54,8 +54,9 @@ SWEEP_LAG_GAIN = 2
 SWEEP_PAYLOAD_FACTOR = 0.9
 # A sensor is asked for its newest reading once its last trailer is this many rounds old.
 TRAILER_TIMEOUT_ROUNDS = 1.2
-# The same, while the backlog is short.
-SHORT_BACKLOG_TIMEOUT_ROUNDS = 1.8
+# After shaking, whose envelopes have stated the offsets, rounds and that timeout are this much
+# longer.
+SHAKEN_ROUND_FACTOR = 1.5
 # Newest readings are requested so early that loss delays this share beyond twice `max_age`.
 NEWEST_LATE_PROBABILITY = 0.003
 # All sensors report an envelope once the lag has grown by this many block lengths.
