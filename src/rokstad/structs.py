@@ -77,10 +77,15 @@ def compiled_struct(cls: _Class) -> _Class:
         "__reduce__": _reduce_struct,
         "__setstate__": _restore_struct,
     }
+    # Python reads a slot much faster than a default that it has to find in the class.
+    defaults = {
+        name: namespace.pop(name) for name in inspect.get_annotations(cls) & namespace.keys()
+    }
+    namespace |= {"__slots__": (*defaults, "__dict__"), "python defaults": defaults}
     c_fields: list[tuple[str, Any]] = [("python object", ctypes.c_void_p)]
     fields = {}
     for name, annotation in inspect.get_annotations(cls).items():
-        if name in namespace:
+        if name in defaults:
             continue
         field_type, c_name, c_type = _get_type(annotation), name, _C_TYPES.get(annotation)
         if c_type is None:
@@ -95,6 +100,8 @@ def compiled_struct(cls: _Class) -> _Class:
     namespace |= {"_anonymous_": ["c u"], "_fields_": [("c u", union)]}
     namespace |= {"__hash__": object.__hash__}
     bases = [each for each in cls.__bases__ if each is not object]
+    if bases:  # They have a dictionary already.
+        namespace["__slots__"] = tuple(defaults)
     struct: Any = type(cls.__name__, (*bases, ctypes.Structure), namespace)
     # The kernel cache pickles this class by its qualified name.
     struct.NumbaType = type("NumbaType", (StructType,), {"__module__": cls.__module__})
@@ -166,6 +173,8 @@ def _register_member(type_class: type[StructType], name: str, member: Any) -> No
 def _create_struct(cls: Any, *_arguments: object, **_keywords: object) -> object:
     instance = ctypes.Structure.__new__(cls)
     setattr(instance, "python object", id(instance))
+    for name, value in getattr(cls, "python defaults").items():
+        setattr(instance, name, value)
     return instance
 
 
@@ -173,7 +182,7 @@ def _reduce_struct(instance: Any) -> tuple[object, ...]:
     """Return what `copy` and `pickle` need. Its addresses are not part of a struct's state."""
     layout = instance.NumbaType.layout
     scalars = (name for name, (_, each) in layout.items() if each in _SCALAR_TYPES.values())
-    names = *scalars, *vars(instance)
+    names = *scalars, *getattr(instance, "python defaults"), *vars(instance)
     state = {name: getattr(instance, name) for name in names if name.isidentifier()}
     return _create_struct, (type(instance),), state
 

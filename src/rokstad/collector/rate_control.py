@@ -134,7 +134,8 @@ class RateController:
                 # A rate that needs no forecast can be chosen however far behind the sensor is.
                 is_current = self._costs[address].decoded_end >= end - 2 * length
                 is_useful = is_current and not is_congested
-                if is_useful or not self._side_information.has_model(address):
+                is_useful = is_useful or not self._side_information.has_model(address)
+                if is_useful and self._reviewer.is_review_due(address):
                     self._review_rate(BlockId(end, address, end - length), price)
             self._update_setup(address)
 
@@ -229,8 +230,6 @@ class RateController:
             self._propose_rate(address, (active.coding if grant else None, grant))
 
     def _review_rate(self, block: BlockId, airtime_price: float) -> None:
-        if not self._reviewer.is_review_due(block.address):
-            return
         rate = self.table.entries[block.address].active
         group, index = self._side_information.find_group(block)
         # Grants follow a young model's falling code lengths more cheaply.

@@ -118,8 +118,11 @@ class Scheduler:
         # The end of the last lease that this scheduler has renewed.
         self._own_lease_end = second
         self._granted: dict[int, list[Slot]] = defaultdict(list)
-        # A heap of (second, address), for the sensors none of whose requests is ready before that.
+        # A heap of (second, address), for the sensors that need no beacon before that. Those in
+        # `_waiting` can be served by an earlier one. Their deadlines assume `_wait_seconds`.
         self._wake_ups: list[tuple[int, int]] = []
+        self._waiting: set[int] = set()
+        self._wait_seconds = 0
         self._frame_end = self._beacon_second = self._session_second = self._sync_second = second
         # The previous owner may have just begun another frame as long as its last one.
         self.frame_seconds = frame_seconds
@@ -367,7 +370,9 @@ class Scheduler:
         if self._sync_count > 1:
             second_count = BEACON_PERIOD_SECONDS
         finder = self._create_finder(second + second_count)
-        requests = [*self._list_requests(finder), *other_requests]
+        addresses = self._select_due_addresses(finder)
+        waiting = self._waiting - addresses
+        requests = [*self._list_requests(finder, addresses), *other_requests]
         keepalive_seconds = min(
             self._grid.block_length, int(tuning.KEEPALIVE_SHARE * self._lease_seconds)
         )
@@ -383,6 +388,7 @@ class Scheduler:
         ):
             pacer.record_lags([])
             return None
+        requests += self._list_requests(finder, waiting)
         builder = self._start_frame(range(second, second + second_count), requests)
         self.acknowledger.add_announcements(builder)
         for bias in biases if self.is_leasing else ():
@@ -581,15 +587,24 @@ class Scheduler:
             self._sizer.allows_trailer, self._has_standing_grant, self._envelopes,
         )  # fmt: skip
 
-    def _list_requests(self, finder: RequestFinder) -> list[Request]:
-        """Return the requests that the next frame can serve."""
-        table, second, requests = self.table, self._second, list[Request]()
+    def _select_due_addresses(self, finder: RequestFinder) -> set[int]:
+        """Return the sensors whose requests may force the next frame."""
+        table, second = self.table, self._second
         addresses, table.changed = table.changed | self.urgent_starts.keys(), set()
+        if finder.wait_seconds < self._wait_seconds or not self.is_leasing:
+            addresses |= self._waiting
+        self._wait_seconds = finder.wait_seconds
         while self._wake_ups and self._wake_ups[0][0] <= second + 1:
             addresses.add(heapq.heappop(self._wake_ups)[1])
         for end in range(second + 1, finder.horizon + 1):
             due, polled = self._grid.get_addresses(end), self._layout.polled_addresses
             addresses.update(polled.intersection(due) if self._is_leased(end - 1) else due)
+        return addresses
+
+    def _list_requests(self, finder: RequestFinder, addresses: set[int]) -> list[Request]:
+        """Return the requests of `addresses` that the next frame can serve."""
+        table, second, requests = self.table, self._second, list[Request]()
+        self._waiting -= addresses
         for address in addresses:
             row, count = table.rows[address], len(requests)
             series = row.series
@@ -607,14 +622,24 @@ class Scheduler:
         return [each for each in requests if each.block or each.ready_second <= second + 1]
 
     def _schedule_scan(self, row: SensorRow, requests: Sequence[Request]) -> None:
-        """Derive the sensor's requests again with the next frame, or once one of them is ready."""
-        ready_second = min(0 if each.block else each.ready_second for each in requests)
-        # An absent sensor's call depends on the other sensors, and an unknown grant stops a lease.
-        if ready_second <= self._second + 1 or not row.is_present or row.rate.has_unknown_grant:
+        """Derive the sensor's requests again for the first frame that they force or can join."""
+        wake_second, is_ready = UNBOUNDED, False
+        for each in requests:
+            has_turn = each.block is not None or each.ready_second <= self._second + 1
+            wake_second = min(wake_second, each.deadline if has_turn else each.ready_second)
+            is_ready |= has_turn
+        # An absent sensor's call depends on the other sensors, and the others count for the lease.
+        is_counted = row.rate.has_unknown_grant or (
+            is_ready and (row.is_behind or not self.is_leasing)
+        )
+        if wake_second <= self._second + 1 or is_counted or not row.is_present:
             self.table.changed.add(row.address)
-        elif row.wake_second != ready_second:
-            row.wake_second = ready_second
-            heapq.heappush(self._wake_ups, (ready_second, row.address))
+            return
+        if is_ready:
+            self._waiting.add(row.address)
+        if row.wake_second != wake_second:
+            row.wake_second = wake_second
+            heapq.heappush(self._wake_ups, (wake_second, row.address))
 
     def _accrue_credits(self, requests: Sequence[Request], second_count: int) -> None:
         """Calls and blocks behind the frontier get one equal share for each of their sensors."""

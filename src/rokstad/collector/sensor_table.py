@@ -122,7 +122,7 @@ class SensorRow:
     has_second_device: bool = False
     sent_command: RateCommand | None = None
     command_second: int = 0
-    # When the first of its requests becomes ready, if none was at its last scan.
+    # When its requests are next derived, unless it changes or a beacon is sent.
     wake_second: int = 0
     # The reading of an alert that is to be acknowledged.
     alert_second: int | None = None
@@ -177,7 +177,7 @@ class SensorRow:
 
 @compiled_struct
 class SensorTable:
-    """`changed` is a superset of the addresses that have a request that is ready.
+    """`changed` is a superset of the addresses whose requests may force a beacon.
 
     `loss` is the probability that a packet is lost independently of the one before it. Copies
     of a beacon help against that, but not against bursts.
