@@ -6,7 +6,7 @@ before the address is listed again. Renewals with the old value first confirm al
 anew. One that misses them all reports its stream, and gets an admission of its own.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from rokstad.collector.frames import FrameBuilder
 from rokstad.collector.sensor_table import SensorRow
@@ -103,7 +103,7 @@ class Acknowledger:
             item = self._create_acknowledgement(second - 1, max_ranges)
             if item is None or self.is_provisional or builder.add_announcement(item):
                 # A sensor that has stopped sampling may be waiting for it.
-                has_stopped = any(row.sampled_until is not None for row in self._rows)
+                has_stopped = {row.sampled_until for row in self._rows} != {None}
                 self._due_second = second + self._period // (1 + 3 * has_stopped)
         if self.is_claim_due and self._settled and not self._renewal_count:
             self.is_claim_due = not builder.add_grant(_CLAIM)
@@ -136,17 +136,17 @@ class Acknowledger:
         if self._next_since > self._since:
             self._repeat_renewals()
 
-    def _iterate_listed_rows(self) -> Iterable[SensorRow]:
+    def _select_listed_rows(self) -> list[SensorRow]:
         """Omit a device that has just reported, since it would report again."""
-        return (
+        return [
             row
             for row in self._rows
             if row.address in self._settled and not (row.needs_admission or row.is_identifying)
-        )
+        ]
 
     def _add_renewal(self, builder: FrameBuilder, max_ranges: int) -> None:
         ranges: list[Range] = []
-        for row in self._iterate_listed_rows():
+        for row in self._select_listed_rows():
             if row.address >= self._renewal_address:
                 add_range(ranges, row.address, row.address + 1)
         item = Acknowledgement(None, tuple(ranges[:max_ranges]), self._since or None)
@@ -158,7 +158,7 @@ class Acknowledger:
         """Return the next acknowledgement, or None if nothing is durable."""
         ends = {
             row.address: min(end, second)
-            for row in self._iterate_listed_rows()
+            for row in self._select_listed_rows()
             if (end := row.series.get_durable_end()) is not None
         }
         if not ends:

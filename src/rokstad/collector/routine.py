@@ -168,9 +168,10 @@ class RoutinePath:
             self._data[index] = payload[len(payload) - 1 - index]
         seed, targets = self._prepare_search(address, start, layout.bit_count, layout.profile)
         node_limit = min(get_node_limit(len(targets), group.has_heavy_tails, False), MAX_NODES)
+        is_resumed = np.bool_(False).item()  # With a literal, Numba would compile the search again.
         is_found, self._node_count = search_tree(
             self._data, targets, layout.activity_weight, layout.paced_bits, self._no_increments,
-            layout.bit_count, seed, prediction, False, node_limit, self._symbols, workspace,
+            layout.bit_count, seed, prediction, is_resumed, node_limit, self._symbols, workspace,
         )  # fmt: skip
         return is_found
 
@@ -183,7 +184,8 @@ class RoutinePath:
         if tag < 0 or previous is None:
             return -1, 0
         self._symbols[:] = 0
-        code_block(self._symbols, previous + 0, self._data[:size], 0, True)
+        header, is_decoding = np.int64(0).item(), np.bool_(True).item()
+        code_block(self._symbols, previous + 0, self._data[:size], header, is_decoding)
         return tag, get_continuation_size(size, previous == MISSING)
 
     @interpreted_method

@@ -40,7 +40,7 @@ from rokstad.vectors import (
 # The sensor's readings before the block. More of them would prolong the effect of a disturbance.
 _CONTEXT_ROWS = 24
 # The CPU time of a prediction grows with the square of this.
-_MAX_NEIGHBOURS = 63
+_MAX_NEIGHBOURS = 47
 # In symbols. The size of a prediction grows with the square of this.
 _MAX_LENGTH = 256
 # In squared steps.
@@ -209,6 +209,10 @@ class AdaptivePredictor:
         self.shape, self.is_preferred = ShapeChoice(), False
         self._readings, self._history, self._rows = readings, history, rows
         self._saved_bits = -_MAX_SAVING_BITS
+        self._prediction = path.Prediction(
+            np.empty((0, 0)), _PARAMETERS, np.empty(path.STATE_SIZE), 0,
+            is_regression=True, is_adaptive=True,
+        )  # fmt: skip
 
     def record_saving(self, saved_bits: float) -> None:
         """Add what this predictor saved on a block. No single block reverses a clear preference."""
@@ -221,10 +225,9 @@ class AdaptivePredictor:
         """Return the prediction, or None without an earlier reading or without neighbours."""
         if (result := self._regress_block(index, start, end, None)) is None:
             return None
-        side, state = result
-        return path.Prediction(
-            side, _PARAMETERS, state, self.shape.index, is_regression=True, is_adaptive=True
-        )
+        self._prediction.side, self._prediction.state[:] = result
+        self._prediction.shape = self.shape.index
+        return self._prediction
 
     def _regress_block(
         self, index: int, start: int, end: int, expected_ends: IntArray | None

@@ -9,7 +9,7 @@ from rokstad.arrays import Float32Matrix, FloatMatrix
 from rokstad.structs import compiled_struct, interpreted_method
 
 _Float = TypeVar("_Float", np.float32, np.float64)
-_SPARE_SECONDS = 48
+_SPARE_SECONDS = 160
 
 
 class _Window(Generic[_Float]):
