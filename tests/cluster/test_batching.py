@@ -1,6 +1,7 @@
 """Which writes share frames and fsyncs, and which do not wait, in virtual time."""
 
 from collections import Counter
+from functools import partial
 
 import numpy as np
 
@@ -124,3 +125,29 @@ def test_stalled_disk_refuses_writes_beyond_its_limit_of_bytes():
     disk.finish_operation(stalled)
     disk.finish_operation(*disk.start_operations())
     assert results == [False] * 34 + [True] * 67
+
+
+def test_checkpoints_share_the_fsync_of_a_tick_unless_an_urgent_write_follows():
+    with run_cluster(sensor_count=12, sample_count=70) as cluster:
+        cluster.clients.is_enabled = False
+        cluster.run_for(46)
+        owner, counters, commits = (
+            cluster.nodes["A"].get_owner(LINK),
+            cluster.nodes["B"].counters,
+            [],
+        )
+        counters.clear()
+        for index in range(30):
+            owner.write_state("key", b"", partial(commits.append, index), may_wait=True)
+            cluster.run_for(0.3)
+        assert counters["disk_transactions"] <= 10
+        owner.write_state("key", b"", partial(commits.append, 30))
+        cluster.nodes["A"].flush_output()
+        cluster.run_for(IMMEDIATE_SECONDS)
+        assert commits == list(range(31))
+
+        owner.write_state("key", b"", partial(commits.append, 31), may_wait=True)
+        cluster.site.pause_process()
+        cluster.run_for(2.5)
+        assert commits[-1] == 31
+        cluster.site.resume_process()

@@ -96,6 +96,11 @@ class CollectorDriver:
         """Whether a gateway's ticks wait for the collector's start or for its worker."""
         return self.session is not None and (self._collector is None or self._has_pending_tick)
 
+    @property
+    def expects_tick(self) -> bool:
+        """Whether the gateway's next tick is due within a second."""
+        return self.session is not None and self._clock.now - self.session.contact_time <= 1.0
+
     def begin_epoch(
         self, writer: QuorumWriter, publisher: Publisher, reconciler: Reconciler
     ) -> None:
@@ -281,6 +286,7 @@ class CollectorDriver:
                 may_wait=not (result.is_urgent or session.reports_commits),
             )
             self._side_information.publish_blocks(self._context.link, result.records)
+        self._writer.release_held_writes()
         grants = replace(result.open_grants, seal_log=get_seal_log(self._durable))
         session.send_reply(result.beacons, grants)
         if self._overwritten:

@@ -72,11 +72,14 @@ class Owner:
     ) -> None:
         """Replicate `records`, and call `on_success` if a quorum syncs them.
 
-        See `QuorumWriter.submit_write` for `may_wait`.
+        With `may_wait`, they join the batch of the link's next tick, or else any batch.
         """
         if self.writer.is_congested:
             raise UnavailableError(f"link {self._context.link!r} has too many pending writes")
-        self.writer.submit_write(records, on_success, may_wait=may_wait)
+        if may_wait and self.driver.expects_tick:
+            self.writer.hold_write(records, on_success)
+        else:
+            self.writer.submit_write(records, on_success, may_wait=may_wait)
 
     def confirm_ownership(
         self, on_success: Callable[[], None], *, needs_newcomer: bool = False

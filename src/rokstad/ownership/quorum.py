@@ -22,6 +22,8 @@ from rokstad.storage.batches import PackedRecord, pack_records, unpack_records
 _HEARTBEAT_INTERVAL_SECONDS = 1.2
 _PEER_TIMEOUT_SECONDS = 4.0
 _MAX_PENDING_WRITES = 64
+# A held write waits at most this long for the link's next tick.
+_MAX_HOLD_SECONDS = 1.2
 # A younger write causes no probe, since it may be waiting for a shared frame or fsync.
 _MIN_PROBE_AGE_SECONDS = 3 * BATCH_DELAY_SECONDS
 
@@ -60,6 +62,9 @@ class QuorumWriter:
             for node in context.replica_set.nodes
         }
         self._pending: dict[int, _PendingWrite] = {}
+        # The records and callback of each write that has no sequence number yet.
+        self._held_writes: list[tuple[Sequence[PackedRecord], Callable[[], None]]] = []
+        self._hold_deadline = math.inf
         self._resend_timer = RetryTimer(clock, 0.5, 2.0)
         self._heartbeat_timer = RetryTimer(clock, _HEARTBEAT_INTERVAL_SECONDS)
         self._heartbeat_sequence = 0
@@ -71,7 +76,7 @@ class QuorumWriter:
     @property
     def is_congested(self) -> bool:
         """Whether the owner should stop producing writes."""
-        return len(self._pending) >= _MAX_PENDING_WRITES
+        return len(self._pending) + len(self._held_writes) >= _MAX_PENDING_WRITES
 
     def get_reachable_replicas(self) -> dict[str, bool]:
         """Return whether each replica that has voted recently had recovered."""
@@ -93,6 +98,7 @@ class QuorumWriter:
 
         With `may_wait`, the write waits for others with which it can share frames and fsyncs.
         """
+        self.release_held_writes(may_wait=may_wait)
         if not self._pending:
             self._resend_timer.restart_interval(2 * BATCH_DELAY_SECONDS * may_wait)
         # A backlog must not stall on its own delayed writes.
@@ -106,6 +112,17 @@ class QuorumWriter:
     def list_pending_records(self) -> list[Record]:
         """Return the records of the writes that are not yet committed, in order."""
         return [each for write in self._pending.values() for each in unpack_records(write.records)]
+
+    def hold_write(self, records: Sequence[PackedRecord], on_commit: Callable[[], None]) -> None:
+        """Submit a write before the link's next one, whose frames and fsyncs it then shares."""
+        self._held_writes.append((records, on_commit))
+        self._hold_deadline = min(self._hold_deadline, self._clock.now + _MAX_HOLD_SECONDS)
+
+    def release_held_writes(self, *, may_wait: bool = True) -> None:
+        """Submit the writes of `hold_write`."""
+        writes, self._held_writes, self._hold_deadline = self._held_writes, [], math.inf
+        for records, on_commit in writes:
+            self.submit_write(records, on_commit, may_wait=may_wait)
 
     def send_heartbeat(self, *, may_wait: bool = False) -> int:
         """Ask every replica to confirm the epoch, and return the heartbeat's sequence number."""
@@ -167,6 +184,8 @@ class QuorumWriter:
             peer.heartbeat_sequence = max(peer.heartbeat_sequence, vote.sequence)
 
     def advance_time(self) -> None:
+        if self._clock.now >= self._hold_deadline:
+            self.release_held_writes()
         if (
             self._pending
             and (lost := self._list_lost_writes())
