@@ -102,6 +102,16 @@ def test_link_alarm_clears_after_shaking():
     assert run.alarms.keys() == {LINK} and not run.get_active()
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_sensors_that_shaking_has_displaced_get_their_own_alarms(seed):
+    series, displaced = create_series(120, 3000, seed=seed), [5, 17, 60, 119]
+    series[:, ONSET : ONSET + 120] += np.random.default_rng(seed).normal(0, 5, (120, 120))
+    series[displaced, ONSET:] += np.array([[3], [-2], [1], [-8]])
+    run = run_series(series)
+    assert run.alarms.keys() == {LINK, *displaced} and run.get_active() == {*displaced}
+    assert all(run.alarms[each][0][0] <= ONSET + 120 + 700 for each in displaced)
+
+
 def test_isolated_fault_values_are_not_drift():
     series, rng = create_series(100, 1800), np.random.default_rng(0)
     is_faulty = rng.random(series.shape) < 0.0005

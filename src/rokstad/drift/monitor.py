@@ -190,6 +190,8 @@ class DriftMonitor:
             # A link-wide change has many references, so it is reviewed and rewritten less often.
             is_due = newest_row // RETURN_ROWS > previous_row // RETURN_ROWS
             self._review_departures(group, includes_link_wide=is_due)
+            if is_due:
+                self._name_displaced_sensors(group)
 
     def _retain_reference(self, group: SensorGroup, reference: Reference) -> None:
         """Keep the reference of a sensor that the model has dropped, unless it has departed."""
@@ -210,9 +212,7 @@ class DriftMonitor:
         )
         added: dict[tuple[int, bool], Departure] = {}
         # A change that spreads to more sensors than this is link-wide, however slowly it spreads.
-        sensor_count = group.installations.count_in_service(group.get_end())
-        allowance = max(count_tolerated_outliers(sensor_count), MIN_GROUP_SIZE)
-        allowance -= sum((address, False) in self._active for address in group.columns)
+        allowance = self._count_allowed_departures(group)
         for candidate in candidates:
             is_unsettled = candidate.is_sudden and candidate.start < settled_at
             key = candidate.address, candidate.is_shared or is_unsettled or allowance <= 0
@@ -234,13 +234,56 @@ class DriftMonitor:
                 candidate.address, candidate.start, group.get_end(), key[1], magnitude, reference
             )
         if added:
-            self._set_departures([*self.departures, *added.values()])
-            for departure in added.values():
-                self._measure_departure(group, departure)
-                if not departure.is_link_wide:
-                    self._retained.entries.pop(departure.address, None)
-                    slots = group.short.rows >= departure.start // row_seconds
-                    group.detector.forget_cells(slots, group.columns[departure.address])
+            self._begin_departures(group, self.departures, list(added.values()))
+
+    def _count_allowed_departures(self, group: SensorGroup) -> int:
+        """Return how many more sensors can depart before that is a link-wide change."""
+        sensor_count = group.installations.count_in_service(group.get_end())
+        allowance = max(count_tolerated_outliers(sensor_count), MIN_GROUP_SIZE)
+        return allowance - sum((address, False) in self._active for address in group.columns)
+
+    def _begin_departures(
+        self, group: SensorGroup, earlier: list[Departure], added: list[Departure]
+    ) -> None:
+        self._set_departures([*earlier, *added])
+        for departure in added:
+            self._measure_departure(group, departure)
+            if not departure.is_link_wide:
+                self._retained.entries.pop(departure.address, None)
+                slots = group.short.rows >= departure.start // group.short.row_seconds
+                group.detector.forget_cells(slots, group.columns[departure.address])
+
+    def _name_displaced_sensors(self, group: SensorGroup) -> None:
+        """Give their own departures to the few sensors that a link-wide change has left offset."""
+        members = [
+            each
+            for each in self.departures
+            if each.is_link_wide and self._find_group(each.address) is group
+        ]
+        remaining, second = [each for each in members if each.reference], group.get_end()
+        start = min((each.start for each in remaining), default=second)
+        returned_count = sum(
+            not each.acceptance and (each.end or start) > start for each in members
+        )
+        if not 0 < len(remaining) <= min(self._count_allowed_departures(group), returned_count):
+            return
+        offsets = {}
+        for each in remaining:
+            reference, residuals = self._measure_departure(group, each)
+            if len(residuals) >= RETURN_ROWS and (each.address, False) not in self._active:
+                offset = abs(float(np.median(residuals)))
+                if offset > reference.compute_tolerance() + reference.compute_wander(second):
+                    offsets[each] = offset
+        if offsets:
+            earlier = [
+                replace(each, reference=None, end=second) if each in offsets else each
+                for each in self.departures
+            ]
+            added = [
+                replace(each, reported_at=second, is_link_wide=False, magnitude=offset)
+                for each, offset in offsets.items()
+            ]
+            self._begin_departures(group, earlier, added)
 
     def _is_known_change(
         self, candidate: Candidate, settling_seconds: int, *, is_link_wide: bool

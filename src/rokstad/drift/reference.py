@@ -1,5 +1,6 @@
 """One sensor's expected value, as a function of the values of a few named neighbours."""
 
+import math
 from itertools import compress
 from typing import NamedTuple
 
@@ -120,6 +121,10 @@ class Reference(msgspec.Struct, frozen=True, array_like=True, gc=False):
         comparison = self.compare_values(np.array([float(self.second)]), np.array([self.levels]))
         return OUTLIER_SCORE * float(comparison.scales[0])
 
+    def compute_wander(self, second: int) -> float:
+        """Return how far a healthy sensor may have wandered by `second`."""
+        return _RETURN_WANDER_SCORE * self.wanders[0] * math.sqrt(abs(second - self.second))
+
     def compute_weights(self) -> FloatArray:
         """Return the change of the expected value per unit of each neighbour, if all agree."""
         own, others = self.loadings[0], self.loadings[1:]
@@ -132,6 +137,7 @@ class Reference(msgspec.Struct, frozen=True, array_like=True, gc=False):
         if len(residuals) < RETURN_ROWS:
             return False
         offset, tolerance = np.median(residuals), self.compute_tolerance()
-        wander = _RETURN_WANDER_SCORE * self.wanders[0] * abs(second - self.second) ** 0.5
-        max_offset = max(tolerance / 2, min(wander, _RETURN_FRACTION * magnitude))
+        max_offset = max(
+            tolerance / 2, min(self.compute_wander(second), _RETURN_FRACTION * magnitude)
+        )
         return bool(abs(offset) <= max_offset and np.abs(residuals - offset).max() <= tolerance)
