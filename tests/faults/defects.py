@@ -99,7 +99,8 @@ def overfill_beacon_seconds() -> None:
 
 def trust_gateway_clock() -> None:
     """A gateway takes link time from its own system clock."""
-    link_time.LinkTime._choose_reference = lambda _self, clocks, *_: clocks[link_time._GATEWAY]
+    link_time._find_majority = lambda clocks, _: clocks[link_time._GATEWAY]
+    link_time.LinkTime._follow_majority = lambda self, offset, *_: self._set_anchor(offset, 0)
 
 
 class InjectedDefect(NamedTuple):
