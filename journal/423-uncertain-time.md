@@ -25,6 +25,7 @@ Nothing is inferred. Each sample gets an interval that contains its true time, a
 ## Wrong guesses
 - **A jump fits the longest gap.** The first rule placed it there if no other gap could hold all of it. With two jumps in one outage, 53 of 400 seeds then had exact readings that were up to 142 s off. The other gaps now enter the interval. Two jumps still drop samples: only one gap can be compressed.
 - **Every jump leaves a gap.** One of 1.03 s skips no sample, and was placed in a later stall: 2 of 700 seeds. Only a gain of over 2 s is placed now.
+- **A contradiction needs no record until it is confirmed.** A power cut in those 2 s left the paused samples with one anchor, as exact. Interrupting each write of the stamping showed it.
 - **The saved system offset is current.** After a step of the system clock and a restart within a minute, the next reboot made an outage `uncertain` by a day: 8 of 150 ordinary seeds.
 - **A line belongs to a sample if it may have arrived in time.** A pause between the reply and the read then gave a later line an early timestamp. It must have arrived for certain.
 - **A check of 50 ms ago covers a subscription.** It does for a sensor, but not for a forwarder, and it saved one query per second.

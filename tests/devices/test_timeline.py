@@ -1,5 +1,8 @@
 """Each sample's reported interval contains its true time, which `check_samples` asserts."""
 
+import itertools
+from contextlib import suppress
+
 import numpy as np
 import pytest
 
@@ -7,6 +10,7 @@ from rokstad.errors import RokstadError
 from rokstad.gateway.offsets import UNKNOWN_ERROR_US
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.streams import UNKNOWN_TIME_ERROR
+from rokstad.sensor.nor import MemoryDevice
 from tests.support.timeline import DAY, HOUR, Machine, draw_machine, run_bad_day, run_ordinary_day
 
 
@@ -135,6 +139,39 @@ def test_thousand_power_cuts_in_an_outage_open_few_streams():
         machine.reboot_machine(3)
         machine.run_outage(2)
     assert machine.check_samples().min() == 0 and machine.timeline.flash.find_stream(4) is None
+
+
+class PowerLossError(Exception):
+    pass
+
+
+@pytest.mark.parametrize("has_reboot", [False, True])
+@pytest.mark.parametrize("fault", ["pause_machine", "jump_clock", "reboot_machine"])
+def test_interrupted_stamping_misdates_no_sample(monkeypatch, fault, has_reboot):
+    def interrupt_writes(write):
+        def write_unless_due(*arguments):
+            if next(writes_left) == 0:
+                raise PowerLossError
+            write(*arguments)
+
+        return write_unless_due
+
+    writes = {name: getattr(MemoryDevice, name) for name in ("program_bytes", "overwrite_bytes")}
+    for write_count in range(1, 40):
+        machine = start_outage()
+        getattr(machine, fault)(30)
+        machine.run_outage(10)
+        # The first reply shows the fault, and a later one confirms it.
+        machine.run_seconds(1)
+        writes_left = itertools.count(write_count, -1)
+        with monkeypatch.context() as patch, suppress(PowerLossError):
+            for name, write in writes.items():
+                patch.setattr(MemoryDevice, name, interrupt_writes(write))
+            machine.run_seconds(6)
+        (machine.reboot_machine if has_reboot else machine.restart_process)(5)
+        machine.run_outage(3)
+        # The interrupted sample, and one next to a jump, can be missing.
+        assert (machine.check_samples(has_torn_write=True) < 0).sum() <= 2
 
 
 def test_boot_without_any_anchor_has_an_unknown_time():

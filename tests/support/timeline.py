@@ -96,13 +96,13 @@ class Machine:
             timeline.record_system_time(now_us + self._system_offset_us, now_us)
             measurement = None if self.rng.random() < loss else self._measure_link_time(now_us)
             input_offset = Offset(line_us - 1000, line_us + 1000)
-            timeline.store_sample(len(self.sample_times_us), input_offset, measurement)
             self.sensor_time = tuple(timeline.estimate_time(now_us))
             self.sample_times_us.append(true_us + line_us)
+            timeline.store_sample(len(self.sample_times_us) - 1, input_offset, measurement)
             timeline.advance_second(measurement)
             seconds -= 1
 
-    def check_samples(self):
+    def check_samples(self, *, has_torn_write=False):
         """Get link time, and return each sample's `time_error`, or -1 if it has no second.
 
         Each sample's true time must be within the bound of its class.
@@ -111,7 +111,7 @@ class Machine:
         flash = self.timeline.flash
         assert not flash.has_unstamped_samples
         symbols, errors = flash.read_block(*flash.bounds), list_time_errors(flash)
-        assert symbols.max() <= MISSING, "a second is lost"
+        assert has_torn_write or symbols.max() <= MISSING, "a second is lost"
         (indices,) = np.nonzero(symbols < MISSING)
         times_us = np.array(self.sample_times_us)[symbols[indices]]
         actual = np.abs(times_us / MICROSECONDS - (flash.bounds.first_second + indices))

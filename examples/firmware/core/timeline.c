@@ -122,6 +122,12 @@ void estimate_time(const Timeline *timeline, int64_t now_us, SensorTime *time) {
         mark->link_error_us + mark->anchor.last.error_us + bound_drift(&mark->anchor, elapsed_us);
 }
 
+/* Keeps the evidence of a fault, since a reboot would leave its samples with one anchor. */
+static void record_fault(ClockMark *mark, Offset residual) {
+    mark->first_offset = compute_hull(mark->first_offset, residual);
+    save_mark(mark);
+}
+
 void record_system_time(Timeline *timeline, int64_t system_us, int64_t now_us) {
     ClockMark *mark = &timeline->mark;
     timeline->system_offset_us = system_us - now_us;
@@ -129,8 +135,7 @@ void record_system_time(Timeline *timeline, int64_t system_us, int64_t now_us) {
     int64_t step_us = timeline->system_offset_us - mark->system_offset_us;
     int64_t noise_us = MAX_CORRECTION_US + compute_max_drift(now_us - mark->anchor.last.local_us);
     if (!is_measured(mark) || step_us <= mark->first_offset.high_us + noise_us) return;
-    mark->first_offset = (Offset){0, step_us};
-    save_mark(mark);
+    record_fault(mark, create_offset(step_us, 0));
 }
 
 /* Link time minus the timeline. */
@@ -222,7 +227,7 @@ static void adopt_measurement(Timeline *timeline, const Measurement *measurement
                    compute_magnitude(mark->system_offset_us - saved.system_offset_us));
     if (timeline->has_unverified_samples || !timeline->is_synchronized ||
         second - saved.verified_second > MAX_SAVED_AGE_SECONDS ||
-        change_us + saved.first_offset.high_us > MAX_UNSAVED_CHANGE_US) {
+        change_us + compute_error(saved.first_offset, 0) > MAX_UNSAVED_CHANGE_US) {
         write_clock_mark(mark);
     }
     timeline->second = timeline->sample_end = second;
@@ -241,6 +246,7 @@ Verification advance_second(Timeline *timeline, const Measurement *measurement) 
         if (!timeline->has_proposal ||
             compute_distance(first->offset, measurement->offset) > MAX_CORRECTION_US) {
             timeline->proposal = *measurement;
+            if (is_measured(&timeline->mark)) record_fault(&timeline->mark, residual);
         }
         timeline->has_proposal = true;
         /* A gateway learns of its own pause or jump, and of this sensor's time, in a vote. */

@@ -113,7 +113,7 @@ class Timeline:
         step_us = self._system_offset_us - mark.system_offset_us
         min_step_us = _MAX_CORRECTION_US + compute_max_drift(now_us - mark.anchor.local_us)
         if mark.is_measured and step_us > mark.first_offset.high_us + min_step_us:
-            self._save_mark(mark._replace(first_offset=Offset(0, step_us)))
+            self._record_fault(create_offset(step_us))
 
     def add_sample(self, input_offset: Offset | None, measurement: Measurement | None) -> None:
         """Prepare to store the sample of `second`, whose time minus that second is `input_offset`.
@@ -161,6 +161,8 @@ class Timeline:
             first = self._proposal or measurement
             if first.offset.compute_distance(measurement.offset) > _MAX_CORRECTION_US:
                 first = measurement
+            if first is measurement and self._mark.is_measured:
+                self._record_fault(self._measure_residual(measurement))
             self._proposal = first
             # A gateway learns of its own pause or jump, and of this sensor's time, in a vote.
             if not first.link_us < measurement.verified_us <= measurement.link_us:
@@ -177,6 +179,11 @@ class Timeline:
             self._stamp_samples(residual, measurement, min(measured_end, self.second))
         self._adopt_measurement(measurement, link_second)
         return True
+
+    def _record_fault(self, residual: Offset) -> None:
+        """Keep the evidence of a fault, since a reboot would leave its samples with one anchor."""
+        mark = self._mark
+        self._save_mark(mark._replace(first_offset=mark.first_offset.compute_hull(residual)))
 
     def _is_consistent(self, measurement: Measurement) -> bool:
         distance_us = self._measure_residual(measurement).compute_distance(Offset(0, 0))
@@ -243,7 +250,7 @@ class Timeline:
             self._has_unverified_samples
             or not self.is_synchronized
             or link_second - saved.verified_second > _MAX_SAVED_AGE_SECONDS
-            or change_us + saved.first_offset.high_us > _MAX_UNSAVED_CHANGE_US
+            or change_us + saved.first_offset.compute_error(0) > _MAX_UNSAVED_CHANGE_US
         ):
             self._save_mark(self._mark)
         self.second = self._sample_end = link_second
