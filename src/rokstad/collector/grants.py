@@ -22,7 +22,7 @@ from rokstad.collector.sizing import (
     get_packet_size,
 )
 from rokstad.prediction.group import Group
-from rokstad.protocol.fields import DEFAULT_TAG_BITS
+from rokstad.protocol.fields import DEFAULT_TAG_BITS, get_min_packet_size
 from rokstad.protocol.grants import OFFSET_UNIT_BITS, Grant, GrantKind, Terms
 from rokstad.protocol.rates import Mode
 from rokstad.protocol.reports import INTRODUCTION_BYTES
@@ -149,7 +149,9 @@ class GrantPlanner:
         if kind != GrantKind.CONTINUATION and costs.interval_seconds == 1:
             use = Demand(use.median_bits + LITERAL_BITS, use.spread_bits)
         size = self._prices.choose_max_size(use, tag_bits, context.airtime_price)
-        size += INTRODUCTION_BYTES * (kind == GrantKind.INTRODUCTION)
+        if kind == GrantKind.INTRODUCTION:
+            # A cold start is fastest if the margin holds one byte of the stream's header.
+            size = max(size - 1, get_min_packet_size(tag_bits)) + INTRODUCTION_BYTES
         return Grant(block.address, Terms(kind, tag_bits), size, block.start, block.end)
 
     def plan_grant(
