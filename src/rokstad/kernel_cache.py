@@ -5,6 +5,7 @@ it calls and the values of the constants that it reads, which other files may de
 """
 
 import ast
+import fcntl
 import functools
 import hashlib
 import importlib.util
@@ -80,4 +81,8 @@ class KernelCache(caching.FunctionCache):  # type: ignore[misc]
     def save_overload(self, signature: object, compile_result: object) -> None:
         """Save a compiled kernel if the disk allows it. Otherwise the next process compiles it."""
         with suppress(OSError):
-            super().save_overload(signature, compile_result)
+            self._impl.locator.ensure_cache_path()
+            # Two processes could otherwise give different signatures the same file.
+            with Path(self.cache_path, "kernels.lock").open("wb") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_EX)
+                super().save_overload(signature, compile_result)

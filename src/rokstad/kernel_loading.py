@@ -11,7 +11,7 @@ import pkgutil
 import sys
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any
 
 import structlog
 from numba import typeof
@@ -24,19 +24,8 @@ from rokstad.struct_types import StructType
 SIGNATURE_PATH = Path(__file__).with_name("kernel_signatures.jsonl")
 # The command that writes that file.
 RECORDING_COMMAND = "python -m rokstad.simulation.kernel_recording"
-
-
-class _CompilerLock(event.Listener):  # type: ignore[misc]
-    """Locks `file` at the first cache miss, until it is closed."""
-
-    def __init__(self, file: BinaryIO) -> None:
-        self._file = file
-
-    def on_start(self, _event: object) -> None:
-        fcntl.flock(self._file, fcntl.LOCK_EX)
-
-    def on_end(self, _event: object) -> None:
-        """Keep the lock for the remaining kernels."""
+# The most processes that compile at once. Each takes about 400 MiB.
+_MAX_COMPILERS = 4
 
 
 class _CacheMissError(Exception):
@@ -63,28 +52,57 @@ def call_with_cached_kernels(function: Callable[[], None]) -> None:
         with event.install_listener("numba:compile", _CompilerGuard()):
             return function()
     except _CacheMissError:
-        program = f"from {function.__module__} import {function.__name__}; {function.__name__}()"
-    with Path(os.devnull).open("wb") as output:
-        start_process([sys.executable, "-P", "-c", program], output=output).wait()
+        _call_in_children(function, [()])
     return function()
+
+
+def _call_in_children(function: Callable[..., None], calls: list[tuple[int, ...]]) -> None:
+    """Call a module-level `function` with each of `calls` in its own process, and wait for all."""
+    program = f"from {function.__module__} import {function.__name__}; {function.__name__}"
+    with Path(os.devnull).open("wb") as output:
+        children = [
+            start_process([sys.executable, "-P", "-c", f"{program}{arguments}"], output=output)
+            for arguments in calls
+        ]
+    for child in children:
+        child.wait()
 
 
 @functools.cache
 def compile_kernels() -> None:
-    """Compile or load each recorded signature.
+    """Load each recorded signature. After a cache miss, child processes compile them first.
 
-    On a cold cache, processes take turns: one compiles, and the others load its machine code.
+    Callers take turns for that, so that the others only load the machine code.
     """
-    with (
-        SIGNATURE_PATH.open("rb") as file,
-        event.install_listener("numba:compile", _CompilerLock(file)),
-    ):
-        for name, *arguments in map(json.loads, file):
-            try:
-                pkgutil.resolve_name(name).compile(tuple(map(decode_type, arguments)))
-            except (AttributeError, ImportError, TypeError, errors.NumbaError):
-                # The kernel was edited since the recording. Its first call compiles it.
-                structlog.get_logger().warning("outdated_kernel", name=name, run=RECORDING_COMMAND)
+    count = min(len(os.sched_getaffinity(0)), _MAX_COMPILERS)
+    if not _load_signatures():
+        with SIGNATURE_PATH.open("rb") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            if not _load_signatures():
+                _call_in_children(_compile_signatures, [(index, count) for index in range(count)])
+                _compile_signatures(0, 1)
+
+
+def _load_signatures() -> bool:
+    """Return whether the cache had all signatures."""
+    try:
+        with event.install_listener("numba:compile", _CompilerGuard()):
+            _compile_signatures(0, 1)
+    except _CacheMissError:
+        return False
+    return True
+
+
+def _compile_signatures(index: int, count: int) -> None:
+    """Compile or load part `index` of `count`. Adjacent kernels share much of their code."""
+    lines = SIGNATURE_PATH.read_text().splitlines()
+    for line in lines[index * len(lines) // count : (index + 1) * len(lines) // count]:
+        name, *arguments = json.loads(line)
+        try:
+            pkgutil.resolve_name(name).compile(tuple(map(decode_type, arguments)))
+        except (AttributeError, ImportError, TypeError, errors.NumbaError):
+            # The kernel was edited since the recording. Its first call compiles it.
+            structlog.get_logger().warning("outdated_kernel", name=name, run=RECORDING_COMMAND)
 
 
 def encode_type(argument_type: types.Type) -> object:

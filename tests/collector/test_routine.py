@@ -6,6 +6,7 @@ import pytest
 from rokstad.collector.routine import RoutinePath
 from rokstad.collector.scheduler import Scheduler
 from rokstad.formats.scenario import RadioSettings, SensorReboot
+from rokstad.protocol.link import Packet
 from tests.support.link import LINK, LinkRun, create_values
 
 CASES = {
@@ -41,3 +42,18 @@ def test_both_paths_send_the_same_beacons_and_store_the_same_blocks(case, monkey
     assert (actual.beacons, actual.blocks) == (expected.beacons, expected.blocks)
     assert actual.collector.get_status() == expected.collector.get_status()
     assert actual.collector.get_sensor_statuses() == expected.collector.get_sensor_statuses()
+
+
+def test_arbitrary_packets_in_standing_grants_yield_no_wrong_reading():
+    run, rng = LinkRun(create_values(20, 900)).run_until(400), np.random.default_rng(3)
+
+    def replace_payload(packet):
+        size = int(rng.integers(1, 2 * len(packet.payload)))
+        shift_us = run.airtime.get_duration(size) - run.airtime.get_duration(len(packet.payload))
+        return Packet(packet.time_us + shift_us, rng.bytes(size))
+
+    run.transform_arrivals = lambda packets: [
+        replace_payload(each) if rng.random() < 0.3 else each for each in packets
+    ]
+    run.run_until(900).transform_arrivals = list
+    assert run.run_to_completion().counters["wrong_candidates"] > 0

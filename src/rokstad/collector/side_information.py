@@ -30,8 +30,8 @@ class SideInformation:
             return
         self.anchors, self._tracks = neighbourhood.get_anchors(config.link), neighbourhood.tracks
         for address, sensor in enumerate(config.sensors):
-            if sensor.interval_seconds == 1:
-                self._members[address] = neighbourhood.members[config.link][address]
+            member = neighbourhood.members[config.link][address]
+            self._members[address] = member if sensor.interval_seconds == 1 else -1
 
     def get_previous(self, block: BlockId) -> int | None:
         """Return the symbol before `block`, if it is known."""
