@@ -20,7 +20,7 @@ _MAX_FORGOTTEN_SHARE = 0.15
 # What a fit of few rows costs above the entropy of its residuals.
 _SMALL_SAMPLE_BITS = 0.8
 # The next fit is due once the new rows are this share of the fitted ones.
-_REFIT_GROWTH = 0.5
+_REFIT_GROWTH = 0.35
 # Added to _REFIT_GROWTH in proportion to how full the fit window is.
 _LATE_GROWTH = 1.0
 # Bits per reading above the lowest cost since the last fit that do not count as excess.
