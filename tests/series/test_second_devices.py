@@ -7,9 +7,10 @@ import pytest
 
 from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.cursor import Cursor
+from rokstad.delivery.extremes import LinkExtremes
 from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.packed_readings import PACKED_SCHEMA, unpack_blocks
-from rokstad.delivery.reader import read_blocks
+from rokstad.delivery.reader import read_blocks, read_symbols
 from rokstad.delivery.register_views import build_excluded_list
 from rokstad.delivery.schemas import get_stream_schema
 from rokstad.delivery.selection import Selection, select_device
@@ -206,6 +207,15 @@ def test_aggregates_count_uncertain_readings_and_give_their_greatest_error(uncer
     rows = uncertain.harness.read_rows(step=3, sensors=uncertain.chain)
     expected = [(3,), (3, 2, 8.0), (3, 2, math.inf), (1,)]
     assert [(row[5], *row[10:]) for row in rows] == expected
+
+
+@pytest.mark.parametrize(("period", "expected"), [((0, 4), 0), ((2, 5), 3), ((8, 10), 31)])
+def test_extremes_have_the_greatest_time_error_of_period_and_baseline(uncertain, period, expected):
+    extremes, harness = LinkExtremes(period, 10), uncertain.harness
+    extremes.add_series(harness.get_series(uncertain.chain[0]), [])
+    while plans := extremes.plan_reads():
+        extremes.examine_symbols(read_symbols(harness.store, LINK, plans))
+    assert extremes.build_reports()[0].time_error == expected
 
 
 def test_mqtt_has_a_message_per_time_error(uncertain):

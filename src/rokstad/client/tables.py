@@ -62,6 +62,7 @@ EXTREMES_SCHEMA = pa.schema(
     | dict.fromkeys(("min", "max", "baseline", "last", "excursion", "change"), pa.float64())
     | dict.fromkeys(("pending_seconds", "lost_seconds"), pa.int64())
     | {"error_bound": pa.float64(), "position": pa.list_(pa.float64())}
+    | {"time_error_seconds": pa.float64()}
 )
 DEPARTURE_SCHEMA = pa.schema(
     {

@@ -11,6 +11,7 @@ from rokstad.delivery.views import convert_to_json_float
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.series.register import get_installed_range
+from rokstad.series.time_errors import convert_time_error
 
 
 def select_comparable(sensors: Sequence[SensorInfo], period: Range) -> list[SensorInfo]:
@@ -65,6 +66,8 @@ def _fill_row(
 ) -> None:
     row.pending_seconds = sum(each.pending_seconds for each in parts)
     row.lost_seconds = sum(each.lost_seconds for each in parts)
+    time_error = convert_time_error(max(each.time_error for each in parts))
+    row.time_error_seconds = convert_to_json_float(time_error)
     if not (known := [each.known for each in parts if each.known]):
         return
     row.start, row.end = convert_to_datetime(known[0][0]), convert_to_datetime(known[-1][1])

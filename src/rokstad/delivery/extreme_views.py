@@ -19,6 +19,7 @@ class SensorExtremes:
 
     With the state `partial` or `unknown`, the true extremes can be wider. `pending_seconds` may
     still arrive, and `lost_seconds` never will. Both are null while the link is unavailable.
+    `time_error_seconds` is null unless the time of one of its readings is uncertain.
     """
 
     sensor_id: str
@@ -41,6 +42,7 @@ class SensorExtremes:
     change: JsonFloat | None = None
     pending_seconds: int | None = None
     lost_seconds: int | None = None
+    time_error_seconds: JsonFloat | None = None
 
 
 @dataclass(slots=True)

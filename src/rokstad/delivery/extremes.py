@@ -44,6 +44,8 @@ class ExtremesReport(msgspec.Struct, array_like=True):
     pending_age: int = 0
     pending_seconds: int = 0
     lost_seconds: int = 0
+    # The greatest of `known` and `baseline`.
+    time_error: int = 0
 
 
 class _Search:
@@ -148,6 +150,10 @@ class LinkExtremes:
             report = self._reports[address]
             report.baseline = before.sample or first.sample
             report.last = _find_later(report.last, last.sample)
+            baseline = report.baseline and (report.baseline[0], report.baseline[0] + 1)
+            ranges = filter(None, (report.known, baseline))
+            errors = (part for each in ranges for part in last.series.list_time_errors(*each))
+            report.time_error = max((each.time_error for each in errors), default=0)
         return self._reports
 
 

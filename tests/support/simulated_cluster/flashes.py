@@ -52,6 +52,10 @@ class FlashSlot:
             self._insert_memory(*self._spares.pop(index))
             self._spares.append(former)
 
+    def list_flashes(self):
+        self._take_samples()
+        return [self.device.flash, *(Flash(memory, 0) for memory, _ in self._spares)]
+
     def _create_offset(self):
         self._flash_count += 1
         return _VALUE_STEP * (self._flash_count - 1)

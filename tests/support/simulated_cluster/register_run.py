@@ -332,10 +332,28 @@ class RegisterRun:
         self.counts["commands"] = len(sensors) - len(self._sensor_ids)
         self.counts["corrections"] = sum(len(each.corrections) for each in sensors)
         self._validate_replicas()
+        self._validate_branches()
         for sensor in sensors:
             series = self._choose_owner(sensor.link)[1].get_series(sensor.address)
             self.counts["excluded_ranges"] += len(series.list_excluded())
             self.counts["forked_addresses"] += bool(series.view.list_branch_ids(sensor.address))
+
+    def _validate_branches(self):
+        """A branch that ends with a flash's newest stream has only samples of that flash."""
+        for (link, address), slot in self._slots.items():
+            node, source, _ = self._choose_owner(link)
+            stored, flashes = source.view.stored, slot.list_flashes()
+            for key, start, end in list_sensor_ranges(stored.covered):
+                branch = stored.branches[key]
+                tips = [each for each in flashes if each.stream_id == branch.streams[-1].stream_id]
+                if branch.address == address and tips:
+                    # A copy that has not run has the same stream, and a prefix of its samples.
+                    flash = max(tips, key=lambda each: each.bounds.next_second)
+                    expected = flash.read_block(start, end)
+                    actual = node.store.read_ranges(link, [(key, start, end)])
+                    assert np.array_equal(actual, expected), (
+                        f"{branch} has another device's samples"
+                    )
 
     def _validate_replicas(self):
         """A stored second has the same value on every replica that has it."""

@@ -48,7 +48,11 @@ function createQuantityColumn(title, name, isSigned = false) {
   return { title, style: "number", key, render: (row) => formatQuantity(row, name, isSigned) };
 }
 
-function describeState({ state, pending_seconds: pending, lost_seconds: lost }) {
+function describeState(row) {
+  return describeCoverage(row) + (row.time_error_seconds == null ? "" : ", time uncertain");
+}
+
+function describeCoverage({ state, pending_seconds: pending, lost_seconds: lost }) {
   if (state === "complete") return "Complete";
   if (state === "unknown") return pending === null ? "Link unavailable" : "Not known yet";
   const parts = [
