@@ -357,3 +357,14 @@ def test_url_of_the_grafana_recipe(http, interval, row_count):
     rows = http.get(url).raise_for_status().json()["readings"]
     assert len(rows) == row_count
     assert (rows[0]["min"], rows[-1]["max"]) == pytest.approx((0, 59), abs=0.05)
+
+
+def test_arrow_aggregates_have_time_errors_only_on_request(client):
+    def read_names(**parameters):
+        parameters = {"sensor": "a", "step": 60, "format": "arrow", **parameters}
+        response = client.send_request("GET", "/api/v1/readings", params=parameters)
+        return pa.ipc.open_stream(response.content).read_all().column_names
+
+    added = ["uncertain_count", "time_error_seconds"]
+    assert read_names(column="time_error_seconds") == [*read_names(), *added]
+    assert client.read_readings(sensor="a", step=60).column_names[-2:] == added

@@ -212,7 +212,7 @@ def test_aggregates_count_uncertain_readings_and_give_their_greatest_error(uncer
 @pytest.mark.parametrize(("period", "expected"), [((0, 4), 0), ((2, 5), 3), ((8, 10), 31)])
 def test_extremes_have_the_greatest_time_error_of_period_and_baseline(uncertain, period, expected):
     extremes, harness = LinkExtremes(period, 10), uncertain.harness
-    extremes.add_series(harness.get_series(uncertain.chain[0]), [])
+    extremes.add_installation(harness.get_series(uncertain.chain[0]), [])
     while plans := extremes.plan_reads():
         extremes.examine_symbols(read_symbols(harness.store, LINK, plans))
     assert extremes.build_reports()[0].time_error == expected

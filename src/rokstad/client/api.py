@@ -199,6 +199,8 @@ class Client:
         """Yield the rows of `read_readings` in batches, for results larger than memory."""
         body = build_parameters(options, start, end)
         body.update(format="arrow", compression="zstd", step=format_step(step))
+        if step is not None:
+            body["column"] = [*body.get("column", ()), "time_error_seconds"]
         schema = get_result_schema(step, body.get("column", ()))
 
         def parse_response(response: httpx.Response) -> Iterator[ResultBatch]:

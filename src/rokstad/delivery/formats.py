@@ -116,6 +116,7 @@ class ArrowEncoder:
         self._sink = _ChunkSink()
         options = pa.ipc.IpcWriteOptions(compression=compression, use_threads=False)
         self._writer = pa.ipc.new_stream(self._sink, schema, options=options)
+        self._names = schema.names
 
     def encode_batch(self, batch: pa.RecordBatch) -> Iterator[Chunk]:
         self._writer.write_batch(batch)

@@ -50,6 +50,8 @@ INTERVAL_SCHEMA = pa.schema(
         ("time_error_seconds", pa.float64()),
     ]
 )
+# Without the columns on uncertain time, which an Arrow reader with a fixed schema would refuse.
+SHORT_INTERVAL_SCHEMA = pa.schema(list(INTERVAL_SCHEMA)[:-2])
 
 
 def get_stream_schema(columns: Collection[OptionalColumn] = ()) -> pa.Schema:

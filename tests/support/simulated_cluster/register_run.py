@@ -349,8 +349,10 @@ class RegisterRun:
                 if branch.address == address and tips:
                     # A copy that has not run has the same stream, and a prefix of its samples.
                     flash = max(tips, key=lambda each: each.bounds.next_second)
-                    expected = flash.read_block(start, end)
-                    actual = node.store.read_ranges(link, [(key, start, end)])
+                    if (last := min(end, flash.bounds.next_second)) <= start:
+                        continue
+                    expected = flash.read_block(start, last)
+                    actual = node.store.read_ranges(link, [(key, start, last)])
                     assert np.array_equal(actual, expected), (
                         f"{branch} has another device's samples"
                     )

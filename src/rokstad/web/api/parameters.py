@@ -137,8 +137,10 @@ class ReadingParameters(ExportParameters):
 
     def build_grid(self) -> Grid | None:
         """Return the intervals of `step`, or None for a row per reading."""
-        if self.step is not None and (self.state or self.column):
-            raise InvalidInputError("state and column must be omitted if step is given")
+        if self.step is not None and (self.state or set(self.column) - {"time_error_seconds"}):
+            raise InvalidInputError(
+                "state and column must be omitted if step is given, except for time_error_seconds"
+            )
         step = None if self.step is None else parse_step("step", self.step)
         if isinstance(step, str):
             return CalendarGrid(step, "UTC" if self.timezone is None else self.timezone)

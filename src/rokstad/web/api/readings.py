@@ -14,6 +14,7 @@ from rokstad.delivery.schemas import (
     REVISION_HEADER,
     REVISION_KEY,
     ROW_COUNT_HEADER,
+    SHORT_INTERVAL_SCHEMA,
     SNAPSHOT_HEADER,
     SNAPSHOT_KEY,
     get_result_schema,
@@ -133,6 +134,8 @@ async def _answer_query(
     if parameters.format is formats.ResultFormat.ARROW:
         is_packed = accepts_packed and grid is None and not parameters.state
         schema = PACKED_SCHEMA if is_packed else schema
+        if grid is not None and not parameters.column:
+            schema = SHORT_INTERVAL_SCHEMA
         schema = schema.with_metadata({SNAPSHOT_KEY: snapshot_text, REVISION_KEY: revision_text})
     row_count = await workers.run_sized(plan.count_rows, sensor_count=len(sensors))
     if parameters.format is formats.ResultFormat.PARQUET and row_count > MAX_PARQUET_ROWS:
