@@ -101,6 +101,7 @@ def test_new_flash_is_excluded_until_an_operator_includes_it():
     assert get_values(device_rows) == expand_values((30, 40, 2))
 
     devices.include_branch(name)
+    assert devices.chain[0].changes[-1].fields[-1].new == name
     devices.collect_stream(create_stream(flash, 40), 40, 50, 3)
     devices.collect_stream(ROOT, 10, 15, 1)
     rows = devices.read_query()

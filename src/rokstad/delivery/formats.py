@@ -119,7 +119,8 @@ class ArrowEncoder:
         self._names = schema.names
 
     def encode_batch(self, batch: pa.RecordBatch) -> Iterator[Chunk]:
-        self._writer.write_batch(batch)
+        has_more_columns = batch.num_columns > len(self._names)
+        self._writer.write_batch(batch.select(self._names) if has_more_columns else batch)
         del batch  # This frame lives until the consumer has accepted the chunk.
         yield self._sink.drain_bytes()
 

@@ -10,10 +10,15 @@ from rokstad.configuration import sensor_changes
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.register import Author
 from rokstad.errors import ConflictError, InvalidInputError
-from rokstad.protocol.inventory import Correction, SealedGaps, SensorInfo
+from rokstad.protocol.inventory import Correction, FieldChange, SealedGaps, SensorInfo
 from rokstad.protocol.ranges import Range, add_range, add_ranges, subtract_ranges
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
-from rokstad.series.branch_inclusions import SourceReport, include_branch, report_sources
+from rokstad.series.branch_inclusions import (
+    SourceReport,
+    format_branch,
+    include_branch,
+    report_sources,
+)
 from rokstad.series.register import get_installed_range, needs_seal
 from rokstad.series.stored import StoredSeries, intersect_ranges
 from rokstad.storage.coverage import clip_ranges
@@ -86,9 +91,11 @@ def include_readings(
     if list(map(_get_state, chain)) != states or any(map(needs_seal, chain)):
         raise ConflictError(f"a change of sensor {sensor_id!r} is in progress; retry")
     index = [(each.link, each.address) for each in chain].index(inclusion[:2])
+    fields: tuple[FieldChange, ...] = ()
     if (branch_id := inclusion.branch_id) is not None:
         bounds = inclusion.start, inclusion.end
         extended, changed = include_branch(chain[index], reports[index].sources, branch_id, *bounds)
+        fields = (FieldChange("branch", None, format_branch(branch_id)),)
     else:
         included = _select_seconds(reports, index, inclusion)
         extended, changed = _extend_installation(chain[index], included)
@@ -99,7 +106,7 @@ def include_readings(
     correction = Correction(configuration.register_revision + 1, *changed)
     updated = [
         sensor_changes.log_correction(
-            new, correction, author, sensor_changes.compare_bounds(old, new)
+            new, correction, author, (*sensor_changes.compare_bounds(old, new), *fields)
         )
         for old, new in zip(chain, corrected, strict=True)
         if new != old
