@@ -19,6 +19,7 @@ from benchmarks.links.runs import Result, Simulator, add_run_options, measure_al
 
 # In place of a field: the scenario with two minutes of shaking, and no outage.
 EARTHQUAKE = "earthquake"
+ENVELOPE_FIGURES = "extremes_seconds", "offset_seconds"
 
 
 class Case(NamedTuple):
@@ -44,16 +45,19 @@ def measure_recovery(simulator: Simulator, task: tuple[Case, int]) -> Result:
         result = simulator.measure_run(path, path.with_name("run"))
         if result["status"] == "ok":
             result |= check_recovery.measure_recovery(path, path.with_name("run"))[0]
+            result["status"] = "violation" if result["wrong_envelopes"] else "ok"
     return case._asdict() | {"seed": seed} | result
 
 
 def format_row(case: Case, results: list[Result]) -> str:
     cells = [*map(str, case), str(len(results))]
-    figures = [
+    figures: list[list[float]] = [
         [result[name] for result in results] for name in ("recovery_seconds", "latest_p99_age")
     ]
     if case.outage_hours:
         figures.append([seconds / (3600 * case.outage_hours) for seconds in figures[0]])
+    else:
+        figures += [[result[name] for result in results] for name in ENVELOPE_FIGURES]
     cells += [f"{statistics.median(values):.4g} ({max(values):.4g})" for values in figures]
     return " | ".join(cells)
 
@@ -77,7 +81,8 @@ def main() -> None:
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
     measurements = measure_all(measure_recovery, list(itertools.product(cases, seeds)), options)
     print("Each figure is the median, and in parentheses the worst.")
-    print(*Case._fields, "seeds", "recovery", "latest p99 age", "recovery / outage", sep=" | ")
+    headings = "seeds", "recovery", "latest p99 age", "recovery / outage, or extremes", "offsets"
+    print(*Case._fields, *headings, sep=" | ")
     for case in cases:
         results = list(itertools.islice(measurements, len(seeds)))
         if failures := [result for result in results if result["status"] != "ok"]:

@@ -566,15 +566,19 @@ class Scheduler:
         header_share = get_cell(HEADER_BYTES) / MICROSECONDS / self._grid.block_length
         self._sweep.follow_lag(
             self._second, self._pacer.lag_seconds, table.reachable_count, packet_seconds,
-            self._get_newest_interval(), max(self._load.usual - header_share, 0) / success,
+            self._pacer.max_frame_seconds * self._count_attempts(),
+            max(self._load.usual - header_share, 0) / success,
             self.estimate_load(),
         )  # fmt: skip
 
+    def _count_attempts(self) -> float:
+        """Return the number of grants after which hardly any packet is still missing."""
+        miss_probability = max(self.table.get_miss_probability(1), 0.01)
+        return math.log(tuning.NEWEST_LATE_PROBABILITY, miss_probability)
+
     def _get_newest_interval(self) -> float:
         """Return the age at which a newest reading is requested, if no trailer is expected."""
-        frame_seconds = self._pacer.max_frame_seconds
-        miss_probability = max(self.table.get_miss_probability(1), 0.01)
-        attempt_count = math.log(tuning.NEWEST_LATE_PROBABILITY, miss_probability)
+        frame_seconds, attempt_count = self._pacer.max_frame_seconds, self._count_attempts()
         # A report waits for a frame to begin, and a retry can miss the next one.
         lead_seconds = frame_seconds + attempt_count * (frame_seconds + 2 * BEACON_PERIOD_SECONDS)
         return 2 * self._max_age - min(lead_seconds, 0.7 * self._max_age)

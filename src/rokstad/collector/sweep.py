@@ -22,7 +22,7 @@ _MEMORY_SECONDS = 30
 # A rise of the readings' cost makes the rounds longer once it has lasted for about this many.
 _OVERLOAD_SECONDS = 1800
 # A round takes this share of the newest readings' age limit: at least, and at most.
-_MIN_ROUND_SHARE, _MAX_ROUND_SHARE = 0.75, 0.98
+_MIN_ROUND_SHARE, _MAX_ROUND_SHARE = 0.7, 0.98
 # The sweep ends once its blocks start at most this many block lengths ago.
 _FINAL_BLOCKS = 1.5
 
@@ -109,11 +109,11 @@ class Sweep:
 
     def follow_lag(
         self, second: int, lag_seconds: int, sensor_count: int, packet_seconds: float,
-        newest_interval: float, usual_cost: float, load: float,
+        retry_seconds: float, usual_cost: float, load: float,
     ) -> None:  # fmt: skip
         """Start, adjust or end the rounds, given that the oldest waiting block has that lag.
 
-        Reports would be requested at `newest_interval`, which tells how much the loss delays them.
+        Loss delays few blocks by more than `retry_seconds`.
         `usual_cost` is the airtime per reading before the backlog, without that per packet.
         """
         head, length = second - lag_seconds, self._grid.block_length
@@ -122,7 +122,8 @@ class Sweep:
         if lag_seconds >= min_lag and (not self.is_active or head < self._head - self._max_length):
             self._start_rounds(head)
             self._lasting_cost = usual_cost
-            self._target_seconds = 0.6 * newest_interval + 0.4 * self._max_newest_age
+            limit = self._max_newest_age
+            self._target_seconds = max(limit - retry_seconds, _MIN_ROUND_SHARE * limit)
         elif not self.is_active:
             return
         age = lag_seconds + self._reading_count / max(self._block_count, 1)
