@@ -135,7 +135,8 @@ class RequestFinder:
         yield from (requests := list(self._iterate_block_requests(row)))
         series = row.series
         needs_newest = (
-            self.second - max(series.known_end, row.newest_second) >= self.newest_interval
+            self.second - row.newest_second >= self.newest_interval
+            and self.second - series.known_end >= self.newest_interval
             and self.second - series.known_end >= self._get_trailer_interval(row, requests)
             and row.sampled_until is None
             and row.presence is Presence.PRESENT

@@ -513,8 +513,8 @@ class Scheduler:
 
     def _has_standing_grant(self, row: SensorRow, end: int) -> bool:
         is_leased = self._is_leased(end - 1) or (self.is_leasing and end > self._second + 2)
-        is_boundary = self._grid.get_boundary(row.address, end) == end
-        return is_leased and is_boundary and self._is_standing(row)
+        is_due = is_leased and self._grid.get_boundary(row.address, end) == end
+        return is_due and self._is_standing(row)
 
     # Frames
 

@@ -1,7 +1,7 @@
 """Serves the queue of requests, as far as one frame has room."""
 
 import heapq
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable
 from typing import Protocol
 
@@ -73,7 +73,7 @@ class FrameService:
         self._sizer, self._context, self._credits_us = sizer, context, credits_us
         self._serves_weak = serves_weak
         # By address: the airtime in this frame.
-        self._granted_us: Counter[int] = Counter()
+        self._granted_us: dict[int, int] = defaultdict(int)
         self._blocks: dict[int, list[BlockId]] = {}
         # The blocks of the frontier. The final frame may lack some of the served ones.
         self._served_blocks: set[BlockId] = set()
@@ -85,7 +85,7 @@ class FrameService:
 
     def serve_requests(self, requests: Iterable[Request]) -> None:
         """Add as many of `requests` as fit, and the blocks that follow theirs."""
-        finder, refusals = self._finder, Counter[Need]()
+        finder, refusals = self._finder, defaultdict[Need, int](int)
         queue = [
             (int(each.need is Need.BLOCK), each[:4], at, each) for at, each in enumerate(requests)
         ]
@@ -133,7 +133,9 @@ class FrameService:
         """Return whether `block` is still needed, and within its sensor's duty cycle."""
         granted = self._blocks.get(row.address, ())
         return row.address not in self._exhausted and (
-            block in row.blocks or not any(each.start <= block.start < each.end for each in granted)
+            not granted
+            or block in row.blocks
+            or not any(each.start <= block.start < each.end for each in granted)
         )
 
     def _serve_request(self, row: SensorRow, request: Request) -> bool:

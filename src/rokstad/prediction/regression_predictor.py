@@ -66,6 +66,10 @@ class RegressionPredictor:
         self._readings, self._activity, self._first_row = readings, history.activity, first_row
         self._sensors: dict[int, _Sensor] = {}
         self._term_weights = np.array(_INITIAL_TERM_WEIGHTS)
+        parameters, state = np.empty(TERM_WEIGHTS + TERM_COUNT), np.empty(path.STATE_SIZE)
+        self._prediction = path.Prediction(
+            np.empty((0, 0)), parameters, state, 0, is_regression=True
+        )
         self._term_information = np.zeros((TERM_COUNT, TERM_COUNT))
 
     def count_rows(self) -> int:
@@ -91,7 +95,10 @@ class RegressionPredictor:
         self._complete_side(sensor, start, side, sensor.state)
         state = sensor.state.copy()
         state[regression_path.LAGS :] = sensor.regression.gather_lags(start)
-        return path.Prediction(side, sensor.parameters, state, self.shape.index, is_regression=True)
+        prediction = self._prediction
+        prediction.side, prediction.state[:], prediction.shape = side, state, self.shape.index
+        prediction.parameters[:] = sensor.parameters
+        return prediction
 
     def forecast_entropies(self, index: int, start: int, end: int, is_typical: bool) -> FloatArray:
         """Return each symbol's expected bits, if all earlier periodic blocks arrive first."""
@@ -127,7 +134,7 @@ class RegressionPredictor:
             get_tables(), self.shape.index, self.shape.costs, gradients, trace,
         )  # fmt: skip
         if start + length > sensor.state_second or sensor.state_second > self._readings.head:
-            sensor.state, sensor.state_second = prediction.state, start + length
+            sensor.state[:], sensor.state_second = prediction.state, start + length
         sensor.energies = _pool_energies(prediction.side)
         sensor.scale_offset += _SCALE_OFFSET_GAIN * scale_excess
         # One step of Fisher scoring on the log weights.
