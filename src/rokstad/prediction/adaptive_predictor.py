@@ -85,7 +85,7 @@ def _gather_design(
         lengths[sensor] = -1 if sensor == index else row - context.size
     neighbours, count = np.empty(_MAX_NEIGHBOURS, np.int64), 0
     for known_length in range(length, -1, -1):
-        for sensor in range(len(readings)):
+        for sensor in range(len(readings) if count < _MAX_NEIGHBOURS else 0):
             if lengths[sensor] == known_length and count < _MAX_NEIGHBOURS:
                 neighbours[count], count = sensor, count + 1
         if known_length:
