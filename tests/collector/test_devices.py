@@ -162,6 +162,16 @@ def test_reassigned_flash_completes_its_former_installation(copy_second, has_fai
     assert sorted(run.summary.branches) == [0, 1] and not run.collector.list_duplicate_addresses()
 
 
+@pytest.mark.parametrize("sensor_count", [1, 6])
+def test_two_new_devices_whose_answers_always_collide_are_found(sensor_count):
+    run = LinkRun(create_values(sensor_count, 1500), max_age=10)
+    Rival(run, offset=0.0).combine_packets = remove_collisions(run)
+    run._check_log = lambda log: None  # Either device may supply the series.
+    while not run.collector.list_duplicate_addresses():
+        assert run.run_until(run.elapsed_seconds + 10).elapsed_seconds < 900
+    assert (run.run_until(run.elapsed_seconds + 400).ages[: run.elapsed_seconds - 30] >= 0).all()
+
+
 def test_moved_flash_continues_the_series_with_its_backlog():
     run = LinkRun(create_values(3, 600), max_age=20).run_until(100)
     run.field.devices[0].reboot(START + 9999)

@@ -21,10 +21,10 @@ def run_two_devices_with_one_file(cluster, directory):
         for value in (10, 20)
     }
     cluster.wait_until(lambda: link.get_alarm_messages("duplicate_device"), 240)
-    (value,) = cluster.wait_until(lambda: [key for key in devices if devices[key].poll() == 0])
-    assert link.read_values("first")[1].round().tolist() == [value] * 60
-    displaced = devices[30 - value]
-    assert displaced.poll() is None and "another device" in displaced.log_path.read_text()
+    assert [device.wait(240) for device in devices.values()] == [0, 0]
+    values = link.read_values("first")[1].round().tolist()
+    assert values in ([10] * 60, [20] * 60)
+    assert "another device" in devices[30 - values[0]].log_path.read_text()
     spare = DeviceLink(cluster, "link", directory / "spare").start_gateway()
     message = cluster.wait_until(lambda: link.get_alarm_messages("duplicate_gateway"))
     assert f"(process {gateway.pid})" in message and f"(process {spare.pid})" in message

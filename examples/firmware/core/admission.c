@@ -13,7 +13,7 @@ Answer choose_answer(const Admission *admission, const Grant *grant) {
     case GRANT_IDENTITY:
         return ANSWER_HALF;
     case GRANT_CLAIM:
-        return is_unknown(admission) ? ANSWER_HALF : ANSWER_NONE;
+        return state == STATE_ADMITTED ? ANSWER_NONE : ANSWER_HALF;
     case GRANT_BOUNDS:
     case GRANT_BRANCH:
         return (uint32_t)grant->parameter == admission->stream_id % (UINT32_C(1) << SELECTOR_BITS)

@@ -127,7 +127,7 @@ static void apply_beacon(Sensor *sensor) {
     int64_t until = apply_announcements(sensor, true, NO_SECOND);
     until = apply_announcements(sensor, false, until);
     int state = sensor->admission.state;
-    sensor->may_claim = is_unknown(&sensor->admission);
+    sensor->may_claim = state != STATE_ADMITTED && sensor->admission.stream_id;
     sensor->is_cell_known |= state == STATE_ADMITTED;
     if (beacon->renews_lease && sensor->is_cell_known && state != STATE_DISPLACED) {
         renew_lease(sensor);

@@ -105,8 +105,16 @@ class Acknowledger:
                 # A sensor that has stopped sampling may be waiting for it.
                 has_stopped = {row.sampled_until for row in self._rows} != {None}
                 self._due_second = second + self._period // (1 + 3 * has_stopped)
-        if self.is_claim_due and self._settled and not self._renewal_count:
+        if self.is_claim_due and self._may_grant_claim():
             self.is_claim_due = not builder.add_grant(_CLAIM)
+
+    def _may_grant_claim(self) -> bool:
+        """Each device that waits for a renewal or an admission would answer."""
+        if self._renewal_count or not (self._settled or self._round >= _CLAIM_PERIOD):
+            return False
+        return not any(
+            row.needs_admission and row.rate.stream_id and row.is_reachable for row in self._rows
+        )
 
     def _acknowledge_unsettled(self, builder: FrameBuilder) -> None:
         """Name the stream that has waited longest, since it may restart before `_since` rises."""

@@ -167,7 +167,7 @@ class Refusal(enum.Enum):
     UNVERIFIED_RATE = enum.auto()
     # Two devices have answered.
     SECOND_DEVICE = enum.auto()
-    # An unreported or displaced device has sent its presence byte, or a claim.
+    # A device has asked to be identified, by its presence byte or a claim.
     UNKNOWN_DEVICE = enum.auto()
     # It may come from a device that has just restarted.
     WRONG_ALERT = enum.auto()

@@ -73,7 +73,7 @@ class SensorHost:
 
     @property
     def is_displaced(self) -> bool:
-        """Whether the collector stores another device's readings for this address."""
+        """Whether another device supplies the series of this address."""
         return self._sensor.admission.state is State.DISPLACED
 
     @property

@@ -52,7 +52,7 @@ def drive_sensor(
             if host.time_error != time_error:
                 _log_time_error(host.time_error)
             if host.is_displaced and not was_displaced:
-                _logger.warning("another device has this address; these samples are not collected")
+                _logger.warning("another device has this address; these samples are stored apart")
     _logger.info("input ended and every reading is acknowledged")
 
 

@@ -65,7 +65,7 @@ class GrantKind(enum.IntEnum):
     # A stream report that any device sends half of the time, so that each of two is heard.
     IDENTITY_REPORT = 10
     RATE_REPORT = 11
-    # A cell that all unreported and displaced devices share, whatever their addresses.
+    # A cell that all devices without an admission share, whatever their addresses.
     CLAIM = 12
     ENVELOPE = 13
     BOUNDS_REPORT = 15

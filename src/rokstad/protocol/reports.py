@@ -237,7 +237,7 @@ def decode_restart(payload: bytes, second: int) -> tuple[int, StreamHeader]:
 
 
 def encode_claim(address: int) -> bytes:
-    """Return the packet by which an unreported or displaced device asks to be identified."""
+    """Return the packet by which a device without an admission asks to be identified."""
     return address.to_bytes(CLAIM_BYTES)
 
 

@@ -41,7 +41,7 @@ _ANSWERS = {
             GrantKind.FRAGMENT: Answer.NONE,
         },
     ),
-    State.REPORTED: (Answer.FULL, {GrantKind.CLAIM: Answer.NONE}),
+    State.REPORTED: (Answer.FULL, {GrantKind.CLAIM: Answer.HALF}),
     State.ADMITTED: (
         Answer.FULL,
         {GrantKind.STREAM_REPORT: Answer.NONE, GrantKind.CLAIM: Answer.NONE},
@@ -72,6 +72,11 @@ class AdmissionState:
     def is_unknown(self) -> bool:
         """Whether the device asks to be identified."""
         return self.state is State.UNREPORTED or self.state is State.DISPLACED
+
+    @property
+    def may_claim(self) -> bool:
+        """Whether it uses the cell for claims, which shows two devices whose answers collide."""
+        return self.state is not State.ADMITTED and self.stream_id != 0
 
     def choose_answer(self, grant: Grant) -> Answer:
         """Return what `grant` gets."""

@@ -194,7 +194,7 @@ class Sensor:
             acknowledged = self._update_settings(
                 beacon, items.get(own.address, []) + items.get(None, [])
             )
-            if admission.is_unknown:
+            if admission.may_claim:
                 self._turns = sorted([*self._turns, *orders.turns.get(None, ())], key=itemgetter(1))
             reception = Reception(acknowledged, self._turns)
         if beacon.renews_lease and self.takes_lease:

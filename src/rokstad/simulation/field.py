@@ -186,9 +186,9 @@ class LinkField:
 
     def _send_granted_packets(self, device: Device) -> None:
         device.take_samples(self._probes, self.second + 1)
-        is_unknown = device.sensor.admission.is_unknown
+        may_claim = device.sensor.admission.may_claim
         for packet in device.sensor.get_granted_packets(self.second):
-            self._transmit_uplink(device, packet, is_unknown and len(packet.payload) == CLAIM_BYTES)
+            self._transmit_uplink(device, packet, may_claim and len(packet.payload) == CLAIM_BYTES)
 
     def _transmit_uplink(self, device: Device, packet: Packet, is_contention: bool = False) -> None:
         packet = Packet(device.to_true_time(packet.time_us), packet.payload)
