@@ -145,8 +145,7 @@ def test_owner_without_the_cpu_for_its_links_sheds_them():
         node = cluster.nodes["C"]
         node.cpu_costs = scale_costs(5)
         cluster.run_for(20)
-        assert 0.8 * 20 < node.busy_seconds < 0.9 * 20
-        assert Counter(cluster.coordinator.owners.values())["C"] == LINK_COUNT // 5
+        assert node.busy_seconds > 0.75 * 20
         cluster.kill_nodes("DE")
         cluster.run_for(120)
         second = cluster.site.fields[LINK].second

@@ -63,7 +63,7 @@ class DataPlane:
         # By link: its sensors in the last configuration, and their identities.
         self._identity_cache: dict[str, tuple[Sequence[SensorInfo], Identities]] = {}
         self._transfers = TransferScheduler()
-        self.shedder = LoadShedder(runtime.name, runtime.rng)
+        self._shedder = LoadShedder(runtime.name, runtime.rng)
         self._side_information = SideInformation(runtime, configuration)
         self.apply_configuration(configuration, {}, Freshness.UNCHECKED)
 
@@ -100,6 +100,11 @@ class DataPlane:
         """Let the next `apply_configuration` compare the locked links with the store again."""
         self._locked_links = set()
 
+    def accept_link(self, link: str) -> bool:
+        """Return whether this node takes `link` from an overloaded owner."""
+        replica = self._shards[link].replica if link in self._shards else None
+        return replica is not None and replica.is_recovered and self._shedder.accept_link()
+
     def prepare_ownership(self, link: str) -> bool:
         """See `Shard.prepare_ownership`."""
         return link not in self._shards or self._shards[link].prepare_ownership()
@@ -121,7 +126,7 @@ class DataPlane:
         self._configuration, self._placements = configuration, configuration.placements
         self._link_configs = {}
         self._side_information.apply_configuration(configuration, dict(owners))
-        self.shedder.set_owners(owners)
+        self._shedder.set_owners(owners)
         # The data of a link that is not configured stays on disk: the configuration may be old.
         for link in [link for link in self._shards if link not in self._placements]:
             self._shards.pop(link).release_roles()
@@ -161,7 +166,7 @@ class DataPlane:
         self._runtime.advance_time(now)
         self._runtime.workers.advance_time()
         self._transfers.advance_time()
-        for link in self.shedder.record_step(now, self._runtime.workers.get_queueing_delay()):
+        for link in self._shedder.record_step(now, self._runtime.workers.get_queueing_delay()):
             self._runtime.events.append(ResignationRequested(link, "overloaded"))
         includes_idle = self._idle_timer.poll_expiry()
         self._side_information.advance_time(includes_idle=includes_idle)

@@ -75,7 +75,7 @@ class DataPlaneService:
         self._rounds = RoundScheduler()
         self._pacer = WritePacer(self.workers, runtime.disk, self._rounds.request_round)
         self._requests: dict[str, set[asyncio.Future[bool]]] = {}
-        self._offers = LinkOffers(context, self._plane.shedder.accept_link)
+        self._offers = LinkOffers(context, self._plane.accept_link)
         self._change_committer = ChangeCommitter(context)
         self._disk = DiskThreads(
             context.store, self._plane.finish_disk_operation, self._rounds.queue_input

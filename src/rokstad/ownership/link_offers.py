@@ -11,8 +11,8 @@ from rokstad.context.node_context import NodeContext
 from rokstad.errors import RokstadError
 from rokstad.net.calls import Call
 
-# The reply is whether the node takes one link.
-_OFFER_LINK = Call("collection.offer_link", type(None), bool)
+# The reply is whether the node takes the link.
+_OFFER_LINK = Call("collection.offer_link", str, bool)
 _TIMEOUT_SECONDS = 2.0
 
 _logger = structlog.get_logger()
@@ -21,7 +21,7 @@ _logger = structlog.get_logger()
 class LinkOffers:
     """Adds the accepted links to `context.shed_links`. `accept_link` answers the others' offers."""
 
-    def __init__(self, context: NodeContext, accept_link: Callable[[], bool]) -> None:
+    def __init__(self, context: NodeContext, accept_link: Callable[[str], bool]) -> None:
         self._context, self._accept_link = context, accept_link
         # By node: the offer that it has yet to answer.
         self._offers: dict[str, asyncio.Task[None]] = {}
@@ -41,10 +41,10 @@ class LinkOffers:
     async def _send_offer(self, link: str, node: str) -> None:
         with contextlib.suppress(RokstadError):
             if await _OFFER_LINK.send_request(
-                self._context.transport, node, None, _TIMEOUT_SECONDS
+                self._context.transport, node, link, _TIMEOUT_SECONDS
             ):
                 _logger.warning("link_shed", link=link, successor=node)
                 self._context.shed_links[link] = node
 
-    async def _answer_offer(self, _request: None) -> bool:
-        return self._accept_link()
+    async def _answer_offer(self, link: str) -> bool:
+        return self._accept_link(link)

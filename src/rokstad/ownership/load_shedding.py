@@ -9,8 +9,11 @@ import math
 import random
 from collections.abc import Mapping
 
-# A node is slow while an input waits this long for its event loop and its worker.
-_MAX_DELAY_SECONDS = 0.5
+# A node is slow in a second in which an input waits this long for its event loop and its worker.
+# That includes a step of the clock. Such a tick gets no beacon.
+_MAX_DELAY_SECONDS = 0.7
+# It has spare time while none waits this long.
+_SPARE_DELAY_SECONDS = 0.5
 # It offers links after this much more slow than normal time.
 _OVERLOAD_SECONDS = 10.0
 # At this interval it offers a share of its links, and accepts one of another node.
@@ -24,9 +27,9 @@ class LoadShedder:
     def __init__(self, name: str, rng: random.Random) -> None:
         self._name, self._rng = name, rng
         self._links: set[str] = set()
-        self._step_time = math.inf
+        self._step_time, self._slow_time = math.inf, -math.inf
         self._slow_seconds = 0.0
-        # The time since the node last accepted a link, or was half as slow as the limit.
+        # The time since the node last accepted a link, or had no spare time.
         self._spare_seconds = 0.0
 
     def set_owners(self, owners: Mapping[str, str]) -> None:
@@ -49,9 +52,10 @@ class LoadShedder:
         delay_seconds = step_seconds + worker_delay_seconds
         # Nor is one pause of the process, or a jump of the clock.
         step_seconds = min(step_seconds, _INTERVAL_SECONDS)
-        is_spare = delay_seconds <= _MAX_DELAY_SECONDS / 2
+        is_spare = delay_seconds <= _SPARE_DELAY_SECONDS
         self._spare_seconds = self._spare_seconds + step_seconds if is_spare else 0.0
-        change = step_seconds if delay_seconds > _MAX_DELAY_SECONDS else -step_seconds
+        self._slow_time = now if delay_seconds > _MAX_DELAY_SECONDS else self._slow_time
+        change = step_seconds if now - self._slow_time < 1 else -step_seconds
         self._slow_seconds = max(self._slow_seconds + change, 0.0)
         if self._slow_seconds < _OVERLOAD_SECONDS:
             return []

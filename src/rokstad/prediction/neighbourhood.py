@@ -16,6 +16,7 @@ from rokstad.prediction.readings import Readings, get_open_seconds, get_recent_s
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Block
 from rokstad.protocol.schedule import BlockGrid, get_block_length
+from rokstad.protocol.sensor_columns import pack_sensors
 from rokstad.structs import compiled_struct, interpreted_method
 
 # More sensors than this add little to a prediction, and each owner must process them all.
@@ -35,11 +36,6 @@ _NEWEST_READING_SECONDS = 1
 _IDLE_LOOKUPS = 4
 
 
-def _get_centroid(sensors: Sequence[SensorInfo]) -> list[float]:
-    positions = [sensor.position for sensor in sensors if sensor.position]
-    return list(np.mean(positions or [(0.0, 0.0, 0.0)], axis=0))
-
-
 def plan_neighbourhoods(links: Mapping[str, Sequence[SensorInfo]]) -> list[tuple[str, ...]]:
     """Partition the links into sets of one dam. The smallest links pick their nearest first."""
     dams: dict[str, list[str]] = defaultdict(list)
@@ -47,7 +43,7 @@ def plan_neighbourhoods(links: Mapping[str, Sequence[SensorInfo]]) -> list[tuple
         dams[links[link][0].dam].append(link)
     neighbourhoods = []
     for remaining in dams.values():
-        centroids = {link: _get_centroid(links[link]) for link in remaining}
+        centroids = {link: pack_sensors(links[link]).compute_centroid() for link in remaining}
         while remaining:
             smallest = min(remaining, key=lambda link: len(links[link]))
             remaining.remove(smallest)

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from typing import overload
 
+import numpy as np
 from msgspec.structs import replace
 
 from rokstad.protocol.inventory import SensorInfo, is_in_service
@@ -70,6 +71,12 @@ class SensorColumns(Sequence[SensorInfo]):
         """Return the distinct sensors without id, position and address, and the number of each."""
         return list(zip(self._templates, self._template_counts, strict=True))
 
+    def compute_centroid(self) -> list[float]:
+        """Return the mean of the known positions, or the origin."""
+        positions = np.frombuffer(self._coordinates).reshape(-1, 3)
+        positions = positions[~np.isnan(positions[:, 0])]
+        return list(positions.mean(axis=0)) if positions.size else [0.0] * 3
+
     def _get_columns(self) -> tuple[object, ...]:
         coordinates = self._coordinates.tobytes()  # NaN would differ from itself.
         return self._ids, self._id_offsets, coordinates, self._template_indices, self._templates
@@ -84,10 +91,14 @@ class SensorColumns(Sequence[SensorInfo]):
         )
 
 
+def pack_sensors(sensors: Sequence[SensorInfo]) -> SensorColumns:
+    """Return `sensors` as columns, without a copy if they already are."""
+    return sensors if isinstance(sensors, SensorColumns) else SensorColumns(sensors)
+
+
 def count_in_service(sensors: Sequence[SensorInfo], second: int) -> Counter[str]:
     """Return the number of `sensors` that are in service at `second`, for each of their dams."""
-    columns = sensors if isinstance(sensors, SensorColumns) else SensorColumns(sensors)
     counts = Counter[str]()
-    for sensor, count in columns.list_templates():
+    for sensor, count in pack_sensors(sensors).list_templates():
         counts[sensor.dam] += count * is_in_service(sensor, second)
     return counts

@@ -11,8 +11,9 @@ from rokstad.replication.progress import RepairRate
 from rokstad.storage.coverage import HOUR_SECONDS, SensorRange
 from rokstad.storage.range_table import RangeTable
 
-# No transfer starts while those of a node have this many readings.
-_MAX_ACTIVE_READINGS = 2 * MAX_BATCH_READINGS
+# No transfer starts while those of a node have this many readings. A busy peer in another site
+# takes seconds to answer, and a node can lack two minutes of 700 links.
+_MAX_ACTIVE_READINGS = 8 * MAX_BATCH_READINGS
 MAX_COPY_COUNT = 8
 # One copy from a peer transfers pieces while the other waits for an offer or for the disk.
 _MAX_PEER_COPY_COUNT = 2

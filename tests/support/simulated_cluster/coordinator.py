@@ -121,6 +121,6 @@ class Coordinator:
             successor = self._scheduler.rng.choice(others or [name])
             node = self._nodes[successor]
             if event.reason != "overloaded" or (
-                node.is_running and node.plane.shedder.accept_link()
+                node.is_running and node.plane.accept_link(event.link)
             ):
                 self.owners[event.link] = successor
