@@ -144,8 +144,8 @@ def test_owner_without_the_cpu_for_its_links_sheds_them():
         cluster.run_for(100)
         node = cluster.nodes["C"]
         node.cpu_costs = scale_costs(5)
-        cluster.run_for(20)
-        assert node.busy_seconds > 0.75 * 20
+        cluster.run_for(8)
+        assert node.busy_seconds > 0.8 * 8
         cluster.kill_nodes("DE")
         cluster.run_for(120)
         second = cluster.site.fields[LINK].second

@@ -103,7 +103,9 @@ class DataPlane:
     def accept_link(self, link: str) -> bool:
         """Return whether this node takes `link` from an overloaded owner."""
         replica = self._shards[link].replica if link in self._shards else None
-        return replica is not None and replica.is_recovered and self._shedder.accept_link()
+        return (
+            replica is not None and replica.repairer.has_caught_up and self._shedder.accept_link()
+        )
 
     def prepare_ownership(self, link: str) -> bool:
         """See `Shard.prepare_ownership`."""

@@ -1,8 +1,8 @@
 """When an owner that is too slow offers links to other replicas, and when one accepts. No I/O.
 
 A link's beacon must be ready within a second of its tick, so the links of a slow owner stall
-although it has a majority and a lease. But a change of owner costs more CPU than a minute of
-collection. So a link moves only to a node that has spare time, and to each one at a time.
+although it has a majority and a lease. But a change of owner costs a claim and the training of its
+models. So a link moves only to a node that has spare time, and to each one at a time.
 """
 
 import math
@@ -12,12 +12,14 @@ from collections.abc import Mapping
 # A node is slow in a second in which an input waits this long for its event loop and its worker.
 # That includes a step of the clock. Such a tick gets no beacon.
 _MAX_DELAY_SECONDS = 0.7
-# It has spare time while none waits this long.
-_SPARE_DELAY_SECONDS = 0.5
+# It has spare time if none has waited this long for that many seconds.
+_SPARE_DELAY_SECONDS, _MIN_SPARE_SECONDS = 0.5, 5.0
+# One step counts as at most this long, since a pause of the process is no overload.
+_MAX_STEP_SECONDS = 5.0
 # It offers links after this much more slow than normal time.
 _OVERLOAD_SECONDS = 10.0
 # At this interval it offers a share of its links, and accepts one of another node.
-_INTERVAL_SECONDS = 5.0
+_INTERVAL_SECONDS = 1.0
 _OFFERED_SHARE = 0.25
 
 
@@ -29,7 +31,6 @@ class LoadShedder:
         self._links: set[str] = set()
         self._step_time, self._slow_time = math.inf, -math.inf
         self._slow_seconds = 0.0
-        # The time since the node last accepted a link, or had no spare time.
         self._spare_seconds = 0.0
 
     def set_owners(self, owners: Mapping[str, str]) -> None:
@@ -41,17 +42,16 @@ class LoadShedder:
 
     def accept_link(self) -> bool:
         """Return whether this node takes a link that another one offers."""
-        if self._spare_seconds < _INTERVAL_SECONDS or self._slow_seconds:
+        if self._spare_seconds < _MIN_SPARE_SECONDS or self._slow_seconds:
             return False
-        self._spare_seconds = 0.0
+        self._spare_seconds = _MIN_SPARE_SECONDS - _INTERVAL_SECONDS
         return True
 
     def record_step(self, now: float, worker_delay_seconds: float) -> list[str]:
         """Return the links to offer. `now` is the machine's monotonic time."""
         step_seconds, self._step_time = max(now - self._step_time, 0.0), now
         delay_seconds = step_seconds + worker_delay_seconds
-        # Nor is one pause of the process, or a jump of the clock.
-        step_seconds = min(step_seconds, _INTERVAL_SECONDS)
+        step_seconds = min(step_seconds, _MAX_STEP_SECONDS)
         is_spare = delay_seconds <= _SPARE_DELAY_SECONDS
         self._spare_seconds = self._spare_seconds + step_seconds if is_spare else 0.0
         self._slow_time = now if delay_seconds > _MAX_DELAY_SECONDS else self._slow_time

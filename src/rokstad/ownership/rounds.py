@@ -9,8 +9,9 @@ Input = Callable[[], object]
 
 # After this long, a round sends its output and lets other tasks run.
 _MAX_ROUND_SECONDS = 0.025
-# A round applies no further bulk input after this long, so that votes wait little for it.
-_MAX_BULK_SECONDS = 0.005
+# Bulk inputs get this share of the time since their last turn, within these bounds. An overloaded
+# node must still let its peers recover, since only then can they take its links.
+_BULK_SHARE, _MIN_BULK_SECONDS, _MAX_BULK_SECONDS = 0.25, 0.005, 0.05
 # A longer queue is processed without reading the sockets, which slows down its senders.
 _MAX_DEFERRED_INPUTS = 256
 # A bulk input is dropped while this many bytes are queued.
@@ -28,7 +29,7 @@ class RoundScheduler:
     def __init__(self) -> None:
         self._inputs: deque[Input] = deque()
         self._bulk_inputs: deque[tuple[Input, int]] = deque()
-        self._bulk_bytes = 0
+        self._bulk_bytes, self._bulk_end_time = 0, time.monotonic()
         self._finish_round: Callable[[], None] | None = None
         self._is_round_scheduled = False
 
@@ -87,10 +88,10 @@ class RoundScheduler:
             time.monotonic() - start_time < _MAX_ROUND_SECONDS or len(inputs) > _MAX_DEFERRED_INPUTS
         ):
             inputs.popleft()()
-        # Each round applies at least one, so that an overloaded node still recovers its replicas.
-        while self._bulk_inputs:
+        seconds = _BULK_SHARE * ((now := time.monotonic()) - self._bulk_end_time)
+        deadline = now + min(max(seconds, _MIN_BULK_SECONDS), _MAX_BULK_SECONDS)
+        while self._bulk_inputs and time.monotonic() < deadline:
             apply_frame, byte_count = self._bulk_inputs.popleft()
             self._bulk_bytes -= byte_count
             apply_frame()
-            if time.monotonic() - start_time >= _MAX_BULK_SECONDS:
-                break
+        self._bulk_end_time = time.monotonic()

@@ -64,6 +64,11 @@ class Repairer:
         return self._has_merged_peers and not self._merger.has_handover
 
     @property
+    def has_caught_up(self) -> bool:
+        """Whether it has recovered, or at least holds what one recovered peer held."""
+        return self.is_recovered or any(self._merged_peers.values())
+
+    @property
     def is_idle(self) -> bool:
         """Whether `advance_time` has no short timeout to run."""
         merger = self._merger

@@ -18,13 +18,13 @@ MAX_STREAM_ENVELOPES = 64
 
 
 class ObsoleteEnvelopes(msgspec.Struct, frozen=True, array_like=True):
-    """The envelopes that end by second `end`, except those of `exempt_stream_ids`."""
+    """The envelopes that end by second `end`, except those of `exempt_addresses`."""
 
     end: int
-    exempt_stream_ids: frozenset[int] = frozenset()
+    exempt_addresses: frozenset[int] = frozenset()
 
     def includes_envelope(self, envelope: Envelope) -> bool:
-        is_exempt = get_address(envelope.stream_id) in self.exempt_stream_ids
+        is_exempt = get_address(envelope.stream_id) in self.exempt_addresses
         return envelope.end <= self.end and not is_exempt
 
 
@@ -53,16 +53,20 @@ def remove_obsolete_envelopes(summary: LinkSummary, horizon: int) -> None:
 def plan_obsolescence(summary: LinkSummary, needed: Iterable[Envelope]) -> bytes | None:
     """Return a value of `OBSOLETE_ENVELOPES_KEY`, or None if that would remove too little.
 
-    It keeps every envelope of the streams that have one of `needed`.
+    It keeps every envelope of the addresses that have one of `needed`.
     """
-    exempt_stream_ids = frozenset(each.stream_id for each in needed)
-    ends = [each.end for each in list_envelopes(summary) if each.stream_id not in exempt_stream_ids]
+    exempt_addresses = frozenset(get_address(each.stream_id) for each in needed)
+    ends = [
+        each.end
+        for each in list_envelopes(summary)
+        if get_address(each.stream_id) not in exempt_addresses
+    ]
     # Each record removes at least half of the streams, so a recovery writes only a few.
-    if not ends or 2 * len(exempt_stream_ids) > len(summary.envelopes):
+    if not ends or 2 * len(exempt_addresses) > len(summary.envelopes):
         return None
     if record := summary.states.get(OBSOLETE_ENVELOPES_KEY):
         ends.append(_decode_obsolete(record.value).end)
-    return msgspec.msgpack.encode(ObsoleteEnvelopes(max(ends), exempt_stream_ids))
+    return msgspec.msgpack.encode(ObsoleteEnvelopes(max(ends), exempt_addresses))
 
 
 @lru_cache(maxsize=1024)
