@@ -80,7 +80,7 @@ Afterwards 150 seeds each with one, two and three devices had no violation, and 
 - The reports of two displaced devices collide, so a third device at an address may never be collected. The alarm is raised by the second.
 - A flash that is restored within one radio outage looks like a power loss. The write mark used to make those seconds `lost`.
 - After 2,511 streams that no collector has heard, the journal forgets the oldest, and with them their time errors.
-- A second device's blocks are collected oldest first, one packet per frame. I did not time a full flash.
+- A second device's blocks are collected oldest first, one packet per frame. Beside 300 sensors on FSK, one run collected 24 readings per second without delaying the others, so a full flash takes three hours. That run found the device after 9 to 12 minutes: a claim cell comes every two minutes, and is used half of the time.
 
 ## Reproduction scripts
 | Script | Now |
@@ -88,7 +88,7 @@ Afterwards 150 seeds each with one, two and three devices had no violation, and 
 | `reassigned_backlog_acknowledged.py` | Passes without a command, unlike in [410](410-sealed-register.md) |
 | `reassigned_flash_hides_readings.py` | Its second flash is a second device, so it stops before its trigger. With `--control`, which reassigns the first flash, it passes. |
 | `successor_earlier_start.py` | It waits for a series report, and expects a takeover. `test_devices.py` checks that both devices are stored. |
-| `backup_stale_configuration.py`, `backup_reused_address.py`, `restore_damaged_backup.py`, `restore_after_wrong_clock.py` | They end with a harness error after their restore. The last names the suspended token; I did not examine the others. |
+| `backup_stale_configuration.py`, `backup_reused_address.py`, `restore_damaged_backup.py`, `restore_after_wrong_clock.py` | They end with a harness error after their restore. The last names the suspended token, and the second stops at the same step at `3463b32`. I did not examine the other two. |
 
 The upgrade trial passes its checks of readings, streams and MQTT from `a51c5a4`, `9348237` and `5d861fb`. Its simulated link now continues with a later scenario, since `rokstad field` cannot resume a run of an earlier release.
 
