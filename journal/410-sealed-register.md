@@ -70,6 +70,8 @@ Of the 18 reproduction scripts that change devices or addresses, 17 pass. `reass
 The aim was over 1,000 lines fewer, and the source is only 157 shorter: 2,107 were deleted and 1,950 added. The estimate in 305 left out the routes, commands, client methods and advisory, and counted `backlog_guard.py`. That guard protects takeovers at one address, which seals do not touch.
 
 ## Left for device streams
+[411](411-branches.md) has since done the first three.
+
 - `series.register.get_source` maps an installation to one `(link, stream_id, start, end)`, and `StoredSeries` reads the summary through it. With several sources, `SpanPlan`, the arrays of `LinkSource` and the polls, which are indexed by address, must follow.
 - A new flash at the same address is still merged into one stream, so the known issues about takeovers in a rollback stay.
 - `storage/identities.py` matches installations by sensor id and error bound. Restoring a newer backup after a repeated change can therefore put two devices with different `installation_id`s at one address.

@@ -49,5 +49,31 @@ Archives and tiers do not see restarts at all. Ranges of uncertain time do grow,
 So a link on which most sensors follow a second flash should get `replace-sensors` instead. Tiles by position in the segment would remove the difference.
 
 ## The simulation
-`register_run.py` now restarts devices, gives them new or copied flashes with other values, includes branches, and restores the whole cluster. Runs with copies have no disk losses, because of the first case above. It restores by replacing the disks, without `rokstad restore`, and has no edge, alarm or time error.
+`register_run.py` now restarts devices, gives them new or copied flashes with other values, includes branches, and restores the whole cluster. It restores by replacing the disks, without `rokstad restore`, and has no edge, alarm or time error.
 
+Seeds 0 to 999 pass, with 3,859 changes of devices, 312 included branches, 297 restores, 1,530 copied flashes and 225,892 queries. None reaches the first case above. Earlier runs found:
+
+- A query failed for ever after an inclusion, if the former device had not reported its first sample.
+- Records that were committed before an epoch's first merge went through an empty view.
+- Two livelocks of the collector: a restart during a stream inquiry, and an included device with an unknown rate.
+
+| Injected defect | Failing seeds of 120 |
+|---|---|
+| Any root joins the followed branch | 41 to 43 |
+| A stream joins although its seconds are stored | 1 |
+| An inclusion leaves the former device's gaps open | 31 |
+| An inclusion reports a range that is 5 s short | 0; `test_second_devices.py` asserts it |
+| No provisional branches | 0; `test_branches.py` asserts them |
+
+The first two passed until the run also compared each branch with its flash. An owner only fills gaps, so mixing two devices changes no delivered row, and the model of rows cannot see it.
+
+## Related changes
+- **Hidden seals.** The sealed generation now lists the last four seals, with their addresses and first second, and the gateway holds a copy. An older register withholds only those rows.
+- **A restore without an incarnation.** A restored node begins a revision if, for one of its links, the replicas that are not intact form a majority. It counts an erased node that has already adopted the configuration as intact, and forgets the duty if it stops within that second.
+- **Arrow aggregates** have the two new columns only on request, because the released client checks its schema. So that client, and a direct Arrow reader, get uncertain readings in `ok_count` unmarked.
+
+## Left
+- A `Branch` record is never removed. A device that loses its flash at each start adds one each time.
+- `include --branch` takes one sensor per command.
+- A predictor's warm-up reads the branch whose id is the address, also after another was included. That costs bits for a few minutes.
+- The periodic report and alarm events do not show a time error.

@@ -23,8 +23,8 @@ _CLOCK_JUMPS_SECONDS = (-3600.0, -30.0, 30.0, 3600.0, 2e9, -2e9)
 class FaultInjector:
     """Overlaps faults without limit, except for the disk conditions of docs/replication.md."""
 
-    def __init__(self, cluster: SimulatedCluster, *, has_disk_losses: bool = True) -> None:
-        self._cluster, self._has_disk_losses = cluster, has_disk_losses
+    def __init__(self, cluster: SimulatedCluster) -> None:
+        self._cluster = cluster
         self._rng = rng = cluster.scheduler.rng
         self._snapshots: dict[str, list[DiskSnapshot | None]] = {
             name: [None] for name in cluster.nodes
@@ -76,8 +76,7 @@ class FaultInjector:
 
     def _reserve_damage(self, node: SimulatedNode) -> bool:
         placements = self._cluster.coordinator.configuration.placements
-        is_tolerated = all(self._tolerates_damage(*item, node.name) for item in placements.items())
-        if not (is_tolerated and self._has_disk_losses):
+        if not all(self._tolerates_damage(*item, node.name) for item in placements.items()):
             return False
         for link in placements:
             self._damaged[link].add(node.name)

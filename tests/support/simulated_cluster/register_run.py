@@ -146,7 +146,8 @@ class RegisterRun:
             with suppress(UnavailableError):
                 commands = self._end_installation, self._include_readings, self._include_branch
                 rng.choice(commands)(node)
-        if self.is_operating and self._device_events and rng.random() < 0.15:
+        is_sampling = cluster.site.fields[cluster.links[0]].second < _LAST_SECOND
+        if self.is_operating and is_sampling and self._device_events and rng.random() < 0.15:
             sensor = rng.choice(self._list_installations(cluster.coordinator.configuration))
             self.counts[event := rng.choice(self._device_events)] += 1
             getattr(self._slots[sensor.link, sensor.address], event)()
@@ -383,18 +384,14 @@ def run_register_seed(seed: int) -> Counter[str]:
     )  # fmt: skip
     with closing(SimulatedCluster(options)) as cluster:
         run = RegisterRun(cluster, device_events)
-        # docs/known-issues.md: an old disk can hide that a copy has continued a branch.
-        create_injector = partial(
-            FaultInjector, cluster, has_disk_losses="copy_flash" not in device_events
-        )
-        injector = create_injector()
+        injector = FaultInjector(cluster)
         if has_restore:
             injector.run_for(rng.uniform(10, 30))
             stores = {name: node.store.take_snapshot() for name, node in cluster.nodes.items()}
             configuration = cluster.coordinator.configuration
             injector.run_for(rng.uniform(5, 30))
             run.restore_backup(configuration, stores)
-            injector = create_injector()
+            injector = FaultInjector(cluster)
         injector.run_for(_FAULT_SECONDS - cluster.scheduler.now)
         cluster.heal_faults()
         cluster.clients.is_enabled = run.is_operating = False
