@@ -19,8 +19,13 @@ MAX_TIMESTAMP_ERROR_SECONDS = 1
 
 
 def check_timestamps(history: History) -> Iterator[str]:
-    """Every `ok` reading is a sample of its own sensor, taken within 1 s of its timestamp."""
+    """Every `ok` reading is a sample of its own sensor, taken within 1 s of its timestamp.
+
+    No fault of the run leaves a sample's time in doubt, so none is `uncertain`.
+    """
     readings = _collect_readings(history)
+    for sensor, second, *_ in readings[readings["state"] == State.UNCERTAIN]:
+        yield f"{history.workload.sensor_ids[sensor]} at second {second} has an uncertain time"
     for sensor, second, value, _ in readings[readings["state"] == State.OK]:
         description = f"{history.workload.sensor_ids[sensor]} at second {second}"
         times = [sample_time for _, sample_time in _find_samples(history, sensor, value)]

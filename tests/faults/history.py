@@ -32,6 +32,7 @@ class State(IntEnum):
     NO_READING = 1
     UNDECODED = 2
     LOST = 3
+    UNCERTAIN = 4
 
 
 @dataclass(frozen=True)

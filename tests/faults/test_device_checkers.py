@@ -56,6 +56,11 @@ def add_query(history, row, started_at=1.0):
     )
 
 
+def test_uncertain_time_is_a_violation(history):
+    add_query(history, (0, 5, 5.04, State.UNCERTAIN))
+    assert "timestamps" in list_failed_checkers(history)
+
+
 def test_valid_history_has_no_violation(history):
     assert list_failed_checkers(history) == []
 

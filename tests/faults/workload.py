@@ -113,7 +113,8 @@ def convert_aggregates(workload: Workload, table: pa.Table) -> np.ndarray:
     rows["second"] = _convert_times(workload, table["timestamp"])
     for index, name in enumerate(("min", "mean", "max")):
         rows["statistics"][:, index] = table[name].to_numpy()
-    for state in State:
+    # `ok_count` includes the uncertain readings.
+    for state in set(State) - {State.UNCERTAIN}:
         rows["state_counts"][:, state] = table[f"{state.name.lower()}_count"].to_numpy()
     rows["invalid_count"] = table["invalid_count"].to_numpy()
     return rows
