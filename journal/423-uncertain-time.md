@@ -41,7 +41,7 @@ Nothing is inferred. Each sample gets an interval that contains its true time, a
 
 In the second row, a sample is dropped where two spans meet in one second. The seed in the third had a jump after an earlier one had made the anchor look too old, which leaves one anchor. An outage of 72 hours at 40 ppm, whose rate then changes by 3 ppm, is exact.
 
-The mechanism is no shorter than the inference. With the gateway's part ([424](424-link-time-without-a-majority.md)) it has 1,740 lines of Python against 1,685, but those now include the measured drift, the gateway's state file and its start without a reference. Its page has 1,000 words against 1,650. The C sensor has 4,711 lines against 4,727, with streams and envelopes added, and needs 4,016 bytes of RAM.
+The mechanism is no shorter than the inference. With the gateway's part ([424](424-link-time-without-a-majority.md)) it has 1,782 lines of Python against 1,685, but those now include the measured drift, the gateway's state file and its start without a reference. Its page has 1,000 words against 1,650. The C sensor has 4,733 lines against 4,727, with streams and envelopes added, and needs 4,016 bytes of RAM.
 
 ## Left
 - The 2 ppm that an oscillator may wander is assumed, not measured. The change between two baselines could be added to it.

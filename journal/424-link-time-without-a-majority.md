@@ -29,7 +29,9 @@ That one rule replaced the stall counters of nodes and gateways, the clock refer
 ## Measurements
 `tests/gateway/test_link_time.py` applies one fault at a time to 1 to 5 nodes, with and without an edge, a reference and a backhaul. In 1,200 seeds of 60 faults, true time was always within the bound, and link time was never late. With round trips of up to 50 ms and two days of measuring, the bound after 72 hours was between 0.5 and 0.75 s.
 
-`tests/edge/test_power_cuts.py` does it on real processes, with the Python and the C sensor.
+With 300 subscribers and three nodes on one machine, a reply takes 34 ms at the median and 62 ms at most, against 0 and 7 ms at `5d861fb`: the subscriptions wait for a shared check. The gateway needs 0.017 cores, against 0.015 and 0.017. Each figure is from two alternating runs of 30 s.
+
+`tests/edge/test_power_cuts.py` applies the faults on real processes, with the Python and the C sensor. In one run, 312 readings were `ok`, with an error of at most 0.35 s, 161 were `uncertain` and at most 8.1 s off, each within its bound, and none was `lost`.
 
 ## Left
 A collector that knows nothing of the last beacon waits for the longest lease, which is 120 s on a link of a few sensors and 16 s on a full one. The gateway's state file could keep the open grants.
