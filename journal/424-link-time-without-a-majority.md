@@ -24,6 +24,7 @@ That one rule replaced the stall counters of nodes and gateways, the clock refer
 - A system clock inherited the continuation's error, so a dispute doubled the error at each vote.
 - A gateway that had stepped to a node's continuation then counted their agreement as a verification. A doubt now ends only with a majority.
 - With one node and a gateway whose clock stayed a day slow, no majority ever came, so readings stayed `uncertain` after the node had returned. Only the real processes showed it. Clocks that are certainly slow no longer block the vote.
+- An unknown error stood for "never verified". A step of the nodes' clocks by 100 years gave that error, so the next vote followed them, and the sensors exited when the clocks returned. The fault run found it. The gateway now records the fact, and stays exact while any system clock agrees.
 - One failed query removed a machine from the check before replies. A stall of the gateway fails all its queries at once, so the next reply was unchecked. A machine now stays for 3 s.
 
 ## Measurements

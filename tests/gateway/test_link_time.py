@@ -226,7 +226,9 @@ def test_a_pause_during_a_reboot_of_the_only_node_is_reported():
     site.check_votes()
 
 
-@pytest.mark.parametrize(("error_seconds", "expected"), [(-1, (-1, 0)), (DAY, (0, DAY))])
+@pytest.mark.parametrize(
+    ("error_seconds", "expected"), [(-1, (-1, 0)), (DAY, (0, DAY)), (36_500 * DAY, (0, UNKNOWN))]
+)
 def test_a_running_link_follows_only_a_small_step_of_all_clocks(error_seconds, expected):
     site = start_site(3)
     for name in site.machines:
@@ -235,6 +237,21 @@ def test_a_running_link_follows_only_a_small_step_of_all_clocks(error_seconds, e
     assert bool(site.time.problem) == bool(expected[1])
     site.restart_process("gateway")
     site.check_votes(error_seconds)
+
+
+@pytest.mark.parametrize("error_seconds", [-50 * 365 * DAY, -30, 30, 100 * 365 * DAY])
+@pytest.mark.parametrize("node_count", [1, 3, 5])
+def test_wrong_clocks_of_all_nodes_change_nothing_while_the_gateway_agrees(
+    node_count, error_seconds
+):
+    site = start_site(node_count)
+    for name in site.nodes:
+        site.set_clock(name, error_seconds)
+    site.check_votes()
+    if node_count > 1:
+        site.restart_process("node-0")
+        site.check_votes()
+    assert "node-0" in site.time.problem
 
 
 def test_a_corrected_pause_of_all_machines_is_reported():

@@ -96,6 +96,8 @@ class LinkTime:
         # An anchor of an earlier boot still has the oscillator's drift.
         self._saved_anchor = saved and saved.anchor
         self._anchor_error_us = saved.error_us if saved else 0
+        # Whether a vote of this process has verified the anchor.
+        self._was_verified = False
         # The last link time plus the time that has certainly elapsed since.
         self._min_link_us = saved.min_link_us if saved else _NO_TIME
         # The greatest offset that a sensor has reported since the last vote.
@@ -202,7 +204,7 @@ class LinkTime:
         is_unanimous = credible.keys() - {_GATEWAY} and _select_largest_group(credible) == credible
         majority = compute_median_offset(credible.values()) if is_unanimous else None
         if has_quorum and (majority := _find_majority(clocks, len(voters)) or majority):
-            self._follow_majority(majority, continued, len(clocks) - 1)
+            self._follow_majority(majority, clocks, continued)
             self._complete_vote(samples.values())
         elif witnesses := self._select_witnesses(
             clocks, continued | self._select_sensors(), has_quorum=has_quorum
@@ -215,15 +217,19 @@ class LinkTime:
             self.problem = self._describe_problem(clocks, voters)[:MAX_PROBLEM_LENGTH]
 
     def _follow_majority(
-        self, majority: Offset, continued: Mapping[str, _Witness], reply_count: int
+        self, majority: Offset, clocks: Mapping[str, Offset], continued: Mapping[str, _Witness]
     ) -> None:
-        if self.step_count and (own := continued[_GATEWAY]).error_us < UNKNOWN_ERROR_US:
+        """Take the majority's time, unless it has stepped against the voters' monotonic clocks."""
+        if self._was_verified:
             offsets = {name: each.offset for name, each in continued.items() if name != EDGE}
-            is_supported = 2 * (len(_select_agreeing(offsets, own.offset)) - 1) >= reply_count
-            if is_supported and majority.compute_distance(own.offset) > _MAX_FOLLOWED_STEP_US:
-                # Either all system clocks have become wrong, or all machines have paused.
-                self._anchor_error_us = majority.compute_error(own.offset.low_us)
-                return
+            own = offsets.pop(_GATEWAY)
+            is_supported = 2 * len(_select_agreeing(offsets, own)) >= len(clocks) - 1
+            if is_supported and majority.compute_distance(own) > _MAX_FOLLOWED_STEP_US:
+                if not (agreeing := _select_agreeing(clocks, own)):
+                    # Either all system clocks have become wrong, or all machines have paused.
+                    self._anchor_error_us = majority.compute_error(own.low_us)
+                    return
+                majority = compute_median_offset(agreeing.values())
         self._set_anchor(majority, 0)
 
     def _select_sensors(self) -> dict[str, _Witness]:
@@ -306,7 +312,7 @@ class LinkTime:
             previous = self._anchor or self._saved_anchor or create_anchor(offset, self._vote_us)
             self._anchor = previous.reset_offset(offset, self._vote_us)
             self.step_count += 1
-        self._anchor_error_us = error_us
+        self._anchor_error_us, self._was_verified = error_us, not error_us
 
     def _complete_vote(self, samples: Collection[ClockSample], *, is_shared: bool = True) -> None:
         assert self._anchor is not None
