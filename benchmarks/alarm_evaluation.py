@@ -20,12 +20,12 @@ BLOCK_SECONDS = 58
 ROUND_COUNT = 100
 START = 1_767_225_600
 # (rules besides the defaults, blocks per call). The link yields about 5 blocks a second, and
-# without a limit or rate-of-change rule they are evaluated every 2 s.
+# those that can cause no event are evaluated every 30 s.
 CASES: dict[str, tuple[list[Rule], int]] = {
-    "default rules": ([], 10),
-    "four limits": ([LimitRule(name="r", low_low=-20, low=-10, high=10, high_high=20)], 5),
+    "default rules": ([], 150),
+    "four limits": ([LimitRule(name="r", low_low=-20, low=-10, high=10, high_high=20)], 150),
     "limit, all in alarm": ([LimitRule(name="r", high=-10)], 5),
-    "rate of change": ([RateOfChangeRule(name="r", max_change=20, window_seconds=30)], 5),
+    "rate of change": ([RateOfChangeRule(name="r", max_change=20, window_seconds=30)], 150),
 }
 
 
