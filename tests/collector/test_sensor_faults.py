@@ -63,6 +63,8 @@ def test_rate_counter_passes_a_power_of_two(boundary):
     run = LinkRun(values, max_age=30)
     for entry in run.collector.rate_controller.table.entries:
         entry.next_counter = boundary - 1
+    for second, limit in ((100, 10**6), (200, 10**7)):
+        run.run_until(second).collector.set_limits([(None, limit)] * 6)
     assert (
         max(rate.version.counter for rate in run.run_to_completion().get_sensor_rates()) >= boundary
     )

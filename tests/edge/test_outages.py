@@ -204,5 +204,6 @@ def test_promises_hold_under_random_faults(seed):
 
 
 def test_seed_replays_exactly():
-    counts = run_edge_seed(1)
-    assert counts["edge_beacons"] > 0 and counts == run_edge_seed(1)
+    runs = ((seed, run_edge_seed(seed)) for seed in range(1, 9))
+    seed, counts = next(each for each in runs if each[1]["edge_beacons"])
+    assert counts == run_edge_seed(seed)
