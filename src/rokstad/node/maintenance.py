@@ -13,6 +13,7 @@ from rokstad.errors import UnavailableError
 from rokstad.node.backup_records import list_superseded_backups
 from rokstad.node.retention import PREVIEW_RETENTION, RetentionPreview, preview_retention
 from rokstad.node.store_identities import find_highest_address
+from rokstad.node.tier_copies import TierCopier
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.processes import run_concurrently
 from rokstad.series.stored import StoredSeries
@@ -40,6 +41,7 @@ class MaintenanceService:
         self.archiver = Archiver(context.store)
         self._context = context
         self._data_plane = data_plane
+        self._tier_copier = TierCopier(context, data_plane)
         self._has_pass_failed = False
         context.health_checks["archive"] = self._check_archive
         PREVIEW_RETENTION.register_handler(context.transport, self._preview_retention)
@@ -62,6 +64,11 @@ class MaintenanceService:
             self.archiver.incomplete_ends = {
                 link: status.backlog.incomplete_end for link, status in statuses.items()
             }
+            links = self._context.configuration.links
+            plans = await loop.run_in_executor(
+                executor, self.archiver.list_tier_plans, links, time.time()
+            )
+            await self._tier_copier.copy_tier_sets(plans, executor)
             has_worked = await loop.run_in_executor(
                 executor, self.archiver.run_pass, self._context.configuration.links, time.time()
             )

@@ -102,7 +102,7 @@ class Archiver:
             for link in links:
                 with self.isolate_failure(link):
                     has_compacted = has_compacted or self._compact_link(link, inventory[link], now)
-            if self._update_tiers({link: inventory[link] for link in links}, now) or has_compacted:
+            if self._update_tiers(inventory, now) or has_compacted:
                 return True
             if segment := policy.select_scrub_target(self._store.archive.list_segments(), now):
                 with self.isolate_failure(segment.link), self._store.handle_damage(segment.link):
@@ -147,7 +147,10 @@ class Archiver:
                 if any(item.is_damaged for item in catalog.find_segments(hour, hour + 1)):
                     self._store.rebuild_coverage(link)
         # The rewrite also replaces entries that were damaged after start-up.
-        if has_sealed or self._store.log.get_metadata_bytes(link) > _MAX_METADATA_BYTES:
+        # A rebuild adds the lost ranges of one period after another, and none replaces another.
+        is_rebuilding = self.incomplete_ends.get(link, MIN_SECOND) > MIN_SECOND
+        is_large = self._store.log.get_metadata_bytes(link) > _MAX_METADATA_BYTES
+        if has_sealed or (is_large and not is_rebuilding):
             self._store.rewrite_metadata(link)
         if has_sealed:
             # Every chunk is read once a day, so that damage is found while other copies remain.
@@ -198,16 +201,23 @@ class Archiver:
             catalog.remove_segments([source.name for source in sources])
         return True
 
+    def list_tier_plans(
+        self, inventory: Mapping[str, Sequence[SensorInfo]], now: float
+    ) -> list[TierPlan]:
+        """Return the tier sets that are due, newest first."""
+        plans: list[TierPlan] = []
+        for link in filter(inventory.__contains__, self._store.get_links()):
+            with self.isolate_failure(link):
+                plans += self._tier_planner.list_plans(link, inventory[link], now)
+        ends = self.incomplete_ends
+        plans = [each for each in plans if each.period[0] >= ends.get(each.link, MIN_SECOND)]
+        return sorted(plans, key=attrgetter("period"), reverse=True)
+
     def _update_tiers(self, inventory: Mapping[str, Sequence[SensorInfo]], now: float) -> bool:
         """Write the newest due tier sets, for about one longest period. Return whether any was."""
-        plans: list[TierPlan] = []
-        for link, sensors in inventory.items():
-            with self.isolate_failure(link):
-                plans += self._tier_planner.list_plans(link, sensors, now)
         written_seconds = 0
-        for plan in sorted(plans, key=attrgetter("period"), reverse=True):
-            is_complete = plan.period[0] >= self.incomplete_ends.get(plan.link, MIN_SECOND)
-            if is_complete and written_seconds < MAX_PERIOD_SECONDS:
+        for plan in self.list_tier_plans(inventory, now):
+            if written_seconds < MAX_PERIOD_SECONDS:
                 with self.isolate_failure(plan.link):
                     self._add_tier_set(plan, now)
                     written_seconds += plan.period[1] - plan.period[0]

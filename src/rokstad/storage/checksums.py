@@ -175,6 +175,15 @@ def read_verified_ranges(
     return parts
 
 
+def split_extents(data: bytes | memoryview, offset: int = 0) -> dict[int, memoryview]:
+    """Return the extents of the `data` at an aligned `offset` of a file, by their index."""
+    view = memoryview(data)
+    return {
+        (offset + start) // EXTENT_BYTES: view[start : start + EXTENT_BYTES]
+        for start in range(0, len(data), EXTENT_BYTES)
+    }
+
+
 def verify_extents(checksums: FileChecksums, extents: Mapping[int, memoryview]) -> bool:
     """Return whether `extents`, by their index in the file, match `checksums`."""
     # An extent that is followed by its adjusted CRC leaves the running CRC at `_CRC_RESIDUE`.

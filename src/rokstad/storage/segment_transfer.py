@@ -21,6 +21,7 @@ from rokstad.storage.checksums import (
     encode_document,
     open_stored_file,
     read_verified_ranges,
+    split_extents,
     verify_extents,
     write_document,
 )
@@ -61,11 +62,7 @@ def list_pieces(index: SegmentIndex) -> list[Piece]:
 
 def verify_piece(index: SegmentIndex, piece: Piece, data: bytes | memoryview) -> None:
     """Raise `DamagedDataError` unless `data` is that of `piece`."""
-    checksums, view = index.checksums[piece.suffix], memoryview(data)
-    extents = {
-        (piece.offset + offset) // EXTENT_BYTES: view[offset : offset + EXTENT_BYTES]
-        for offset in range(0, len(data), EXTENT_BYTES)
-    }
+    checksums, extents = index.checksums[piece.suffix], split_extents(data, piece.offset)
     is_complete = len(data) == min(PIECE_BYTES, checksums.size - piece.offset)
     if not (is_complete and verify_extents(checksums, extents)):
         raise DamagedDataError(

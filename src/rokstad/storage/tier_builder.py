@@ -39,6 +39,20 @@ class TierPlan(NamedTuple):
     period: Range
     sources: Sequence[Segment]
 
+    def create_tier_set(self, now: float) -> TierSet:
+        """Return the description of the tier set, under a new name."""
+        (start, end), sources = self.period, self.sources
+        first_day = np.datetime64(start // DAY_SECONDS, "D")
+        return TierSet(
+            name=f"{first_day}_{(end - start) // DAY_SECONDS}d_{secrets.token_hex(6)}",
+            start=start,
+            end=end,
+            sources=frozenset(source.name for source in sources),
+            source_end=min(end, max(source.end for source in sources)),
+            rule_checksum=_compute_rule_checksum(build_validity_rules(self.sensors), sources),
+            written_at=now,
+        )
+
 
 class TierPlanner:
     """Finds the tier sets that are missing or outdated, and deletes those that are not current."""
@@ -85,16 +99,7 @@ def write_tier_set(store: Store, directory: Path, plan: TierPlan, now: float) ->
     coverage = unpack_coverage(*(source.coverage for source in sources))
     if (address := max(map(get_address, coverage))) >= len(sensors):
         raise StorageError(f"the inventory has no sensor for {link=}, {address=}")
-    first_day, day_count = np.datetime64(start // DAY_SECONDS, "D"), (end - start) // DAY_SECONDS
-    tier_set = TierSet(
-        name=f"{first_day}_{day_count}d_{secrets.token_hex(6)}",
-        start=start,
-        end=end,
-        sources=frozenset(source.name for source in sources),
-        source_end=min(end, max(source.end for source in sources)),
-        rule_checksum=_compute_rule_checksum(build_validity_rules(sensors), sources),
-        written_at=now,
-    )
+    tier_set = plan.create_tier_set(now)
     addresses, edges = sorted(coverage), np.arange(start, end + 1, ROLLUP_SECONDS)
     batch_size = _BATCH_ROWS // (edges.size - 1)
     with TierSetWriter(directory, tier_set) as writer:

@@ -53,6 +53,10 @@ class TierCatalog:
             if each.start < end and start < each.source_end and each.sources <= names
         ]
 
+    def get_directory(self, catalog: Catalog) -> Path:
+        """Return the directory of a link's tier sets."""
+        return self._directory / catalog.directory.name
+
     def open_reader(self, catalog: Catalog, tier_set: TierSet) -> TierSetReader:
         """Return the reader of `tier_set`, or raise `DamagedDataError`."""
         return self._open_reader(catalog.directory.name, tier_set.name)

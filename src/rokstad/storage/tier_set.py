@@ -19,13 +19,16 @@ from rokstad.arrays import BoolArray, IntArray
 from rokstad.storage.checksums import (
     FileChecksums,
     compute_file_checksums,
+    decode_document,
     open_stored_file,
     read_document,
     read_verified_ranges,
+    split_extents,
+    verify_extents,
     write_document,
 )
 from rokstad.storage.coverage import DAY_SECONDS, HOUR_SECONDS, expand_runs
-from rokstad.storage.errors import StorageError
+from rokstad.storage.errors import DamagedDataError, StorageError
 from rokstad.storage.pages import UNCOMPRESSED, decode_pages
 from rokstad.storage.reduction import STORED_COLUMN_COUNT, StoredRows
 from rokstad.storage.rollups import ROLLUP_SECONDS
@@ -91,6 +94,18 @@ def list_tier_paths(directory: Path, name: str) -> list[Path]:
     """Return the files of a tier set, with the layout last."""
     paths = [_get_tier_path(directory, name, seconds) for seconds in TIER_SECONDS]
     return [*paths, directory / f"{name}{LAYOUT_SUFFIX}"]
+
+
+def write_tier_copy(directory: Path, tier_set: TierSet, files: Sequence[bytes]) -> None:
+    """Write `tier_set` from the `files` of one with the same rows, or raise `DamagedDataError`."""
+    layout = decode_document(files[-1], "a copied layout", _VERSION, _Layout)
+    *paths, layout_path = list_tier_paths(directory, tier_set.name)
+    for seconds, path, data in zip(TIER_SECONDS, paths, files, strict=False):
+        checksums = layout.tiers[seconds].checksums
+        if len(data) != checksums.size or not verify_extents(checksums, split_extents(data)):
+            raise DamagedDataError(f"checksum mismatch in a copy of {layout.tier_set.name}")
+        path.write_bytes(data)
+    write_document(layout_path, _VERSION, msgspec.structs.replace(layout, tier_set=tier_set))
 
 
 class TierSetReader:

@@ -179,7 +179,6 @@ def run_archiving_cluster(hour_count: int, **options) -> Iterator[ArchivingClust
         names = random.Random(0)
         for module, name, value in (
             (checksums, "EXTENT_BYTES", 512),
-            (segment_transfer, "EXTENT_BYTES", 512),
             (segment_transfer, "PIECE_BYTES", 1024),
             (merges, "_SMALL_REPAIR_READINGS", 200),
             (
