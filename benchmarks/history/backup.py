@@ -1,10 +1,12 @@
 """Time the backup of a cluster with a deep history, and its restore after the loss of every disk.
 
-With --s3 the backup goes to a local SeaweedFS, and otherwise to a directory.
+With --s3 the backup goes to a local SeaweedFS, and otherwise to a directory. Run --store-mbit
+only under `unshare --map-root-user --net`, after `ip link set lo up`.
 """
 
 import asyncio
 import os
+import subprocess
 import time
 from contextlib import ExitStack
 
@@ -31,6 +33,15 @@ async def measure_store(location: str) -> float:
     start_time = time.monotonic()
     await asyncio.gather(*map(read_object, sizes))
     return sum(sizes.values()) / (time.monotonic() - start_time)
+
+
+def limit_port(port: int, megabits: int) -> None:
+    for arguments in (
+        "qdisc add dev lo root handle 1: htb",
+        f"class add dev lo parent 1: classid 1:1 htb rate {megabits}mbit burst 256k quantum 65536",
+        f"filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:1",
+    ):
+        subprocess.run(["tc", *arguments.split()], check=True)
 
 
 def time_command(title: str, *arguments: object) -> None:
@@ -71,6 +82,7 @@ def time_restore(cluster: DeepCluster, location: str) -> None:
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--s3", action="store_true")
+    parser.add_argument("--store-mbit", type=int, help="in a network namespace: the store's rate")
     options = parser.parse_args()
     with start_deep_cluster(options) as cluster, ExitStack() as cleanup:
         directory = cluster.processes.directory
@@ -84,6 +96,8 @@ def main() -> None:
         cluster.report_latency("During the backup")
         time_command("Second backup", "backup", directory, location)
         time_command("Verification", "verify-backup", location)
+        if options.store_mbit:
+            limit_port(server.http.base_url.port, options.store_mbit)
         print(f"The store reads {asyncio.run(measure_store(location)) / 1e6:.1f} MB/s")
         time_restore(cluster, location)
 

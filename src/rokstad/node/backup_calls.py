@@ -103,6 +103,14 @@ class LostRanges(_Message, frozen=True):
     data: bytes
 
 
+class PeriodCheck(_Message, frozen=True):
+    """Asks whether a replica has all of `known`, encoded as `Period.covered`, as stored or lost."""
+
+    view: LinkView
+    start: int
+    known: bytes
+
+
 class RestoreUpdate(_Message, frozen=True):
     """For a link's owner. It writes `chunks` to a majority."""
 
@@ -110,8 +118,9 @@ class RestoreUpdate(_Message, frozen=True):
     chunks: list[LogChunk] = []
     # Seconds that the backup cannot supply, encoded as `Period.covered`, by the period's start.
     abandoned: dict[int, bytes] = {}
-    # Whether the owner's replica has got records that the others must copy.
-    has_new_records: bool = False
+    # Whether to have the other replicas copy from the owner's, and whether to compare them all.
+    requests_copies: bool = False
+    compares_replicas: bool = False
     # Whether to end the restore, if a majority has everything.
     is_final: bool = False
 
@@ -137,6 +146,7 @@ WRITE_PIECE = _create_call("write_piece", UploadedPiece, bool)
 # The request has the id, and whether to install the segment.
 END_UPLOAD = _create_call("end_upload", tuple[bytes, bool], type(None))
 WRITE_LOST_RANGES = _create_call("write_lost_ranges", LostRanges, type(None))
+CHECK_PERIOD = _create_call("check_period", PeriodCheck, bool, is_bulk=False)
 # The reply is that of `RestoreProgress.get_incomplete_end`.
 UPDATE_RESTORE = _create_call(
     "update_restore", RestoreUpdate, cast(type[int | None], int | None), is_bulk=False

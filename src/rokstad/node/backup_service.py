@@ -48,6 +48,7 @@ class BackupService:
         calls.WRITE_PIECE.register_handler(transport, self._write_piece)
         calls.END_UPLOAD.register_handler(transport, self._end_upload)
         calls.WRITE_LOST_RANGES.register_handler(transport, self._write_lost_ranges)
+        calls.CHECK_PERIOD.register_handler(transport, self._check_period)
         calls.UPDATE_RESTORE.register_handler(transport, self._update_restore)
         context.health_checks["restore"] = self._check_restore
 
@@ -168,6 +169,19 @@ class BackupService:
         arguments = request.view.link, request.start, request.data
         await self._run_function(partial(self._store.write_lost_period, *arguments))
 
+    async def _check_period(self, request: calls.PeriodCheck) -> bool:
+        def check_period() -> bool:
+            summary = self._store.get_packed_summary(request.view.link)
+            period, known = (
+                summary.get_period(request.start),
+                decode_table(request.known, request.start),
+            )
+            missing = known.clip_seconds(summary.horizon).subtract_table(period.decode_covered())
+            return not missing.subtract_table(period.decode_lost()).range_count
+
+        self._check_view(request.view)
+        return await self._run_function(check_period)
+
     async def _update_restore(self, update: calls.RestoreUpdate) -> int | None:
         self._check_view(update.view)
         data_plane, link = self._data_plane, update.view.link
@@ -185,7 +199,9 @@ class BackupService:
             )
             value = encode_pending_history(remaining.build_coverage())
             await data_plane.write_state(link, PENDING_HISTORY_KEY, value)
-        if update.has_new_records:
+        if update.requests_copies:
+            data_plane.request_copies(link)
+        if update.compares_replicas:
             data_plane.compare_replicas(link)
         if update.is_final and progress.get_incomplete_end() == MIN_SECOND:
             await data_plane.write_state(link, PENDING_HISTORY_KEY, b"")

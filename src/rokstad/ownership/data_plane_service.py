@@ -115,6 +115,11 @@ class DataPlaneService:
     def get_restore_progress(self, link: str) -> RestoreProgress:
         return self._get_owner(link).publisher.restore
 
+    def request_copies(self, link: str) -> None:
+        """See `Owner.request_copies`."""
+        self._get_owner(link).request_copies()
+        self._rounds.request_round()
+
     def compare_replicas(self, link: str) -> None:
         """See `Owner.compare_replicas`."""
         self._get_owner(link).compare_replicas()

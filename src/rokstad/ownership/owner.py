@@ -101,6 +101,11 @@ class Owner:
             )
         )
 
+    def request_copies(self) -> None:
+        """Have the other replicas merge from the local one."""
+        for peer in self._context.list_peers():
+            self._context.send_message(peer, messages.RepairHint([self._context.runtime.name]))
+
     def compare_replicas(self) -> None:
         """Find the records that a replica has got from elsewhere, and have the others copy them."""
         self._reconciler.request_reports()

@@ -38,6 +38,7 @@ from rokstad.net.transport import PeerKind
 from rokstad.node import backup_calls
 from rokstad.protocol.records import LinkSummary
 from rokstad.protocol.seconds import format_time
+from rokstad.resolver import run_event_loop
 from rokstad.storage.catalog import derive_directory_name
 from rokstad.storage.errors import DamagedDataError
 from rokstad.storage.identities import is_prefix, list_identities
@@ -96,7 +97,7 @@ def back_up_cluster(
                 radio_key = read_radio_key(directory / SENSOR_DIRECTORY)
                 return await backup.run(radio_key, verifies=verifies, kept_count=kept_count)
 
-    return asyncio.run(run_backup())
+    return run_event_loop(run_backup())
 
 
 class _ClusterBackup:

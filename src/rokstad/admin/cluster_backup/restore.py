@@ -5,6 +5,7 @@ repair. The owner knows what is still pending, so an interrupted restore continu
 """
 
 import asyncio
+import math
 import secrets
 import time
 from collections.abc import Callable
@@ -26,6 +27,7 @@ from rokstad.admin.cluster_backup.verification import SegmentDownloader
 from rokstad.admin.directory import ClusterDirectory
 from rokstad.admin.recovery import replace_admin_token
 from rokstad.configuration.model import Configuration
+from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
 from rokstad.net.connection import Hello
 from rokstad.net.session import ClusterSession
@@ -34,6 +36,7 @@ from rokstad.node import backup_calls as calls
 from rokstad.protocol.records import LinkSummary
 from rokstad.protocol.seconds import format_time
 from rokstad.replication.messages import MAX_REQUEST_CHUNKS
+from rokstad.resolver import run_event_loop
 from rokstad.storage.coverage import MIN_SECOND
 from rokstad.storage.errors import DamagedDataError
 from rokstad.storage.identities import is_prefix, list_identities
@@ -43,10 +46,12 @@ from rokstad.storage.segment import Segment
 from rokstad.storage.segment_transfer import Piece
 from rokstad.storage.summary import get_horizon, merge_records
 
-_MAX_ACTIVE_PERIODS = 6
+# With more, the links would all send at once, and then all wait for their replicas at once.
+_MAX_ACTIVE_PERIODS = 2
 _MAX_ACTIVE_SEGMENTS = 12
-# A link sends no more while this many of its periods are on no majority.
-_MAX_UNREPLICATED_PERIODS = 4
+# Once a majority has a period, the link waits this long for its other replicas.
+_STRAGGLER_SECONDS = 30.0
+_CHECK_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.25
 _MAX_POLL_SECONDS = 4.0
 # A link begins again, with its current owner, if its history makes no progress for this long.
@@ -81,7 +86,7 @@ def restore_cluster(
     directory: Path, location: str, options: RestoreOptions, report: RestoreReport
 ) -> None:
     """Restore a snapshot to the nodes of `directory`, or continue to."""
-    asyncio.run(_run_restore(ClusterDirectory(directory), location, options, report))
+    run_event_loop(_run_restore(ClusterDirectory(directory), location, options, report))
 
 
 async def _run_restore(
@@ -149,6 +154,12 @@ async def _find_running_cluster(
     return None
 
 
+async def _pause_polling(start_time: float) -> None:
+    if (seconds := time.monotonic() - start_time) > _STALL_SECONDS:
+        raise UnavailableError("no majority of its replicas copies its history")
+    await asyncio.sleep(min(max(seconds / 8, _POLL_SECONDS), _MAX_POLL_SECONDS))
+
+
 class _HistoryRestore:
     def __init__(self, nodes: Nodes, repository: Repository, report: RestoreReport) -> None:
         self._nodes, self._repository, self._report = nodes, repository, report
@@ -206,23 +217,21 @@ class _HistoryRestore:
         periods = [each for each in report.periods if each.start in content.periods]
         for start in content.periods.keys() - {each.start for each in periods}:
             self._remaining_bytes.pop((link, start), None)
-        for index, held in enumerate(periods):
-            if index >= _MAX_UNREPLICATED_PERIODS:
-                await self._wait_for_majority(
-                    owner, view, periods[index - _MAX_UNREPLICATED_PERIODS].start
-                )
+        for held in periods:
             async with self._period_limit:
-                await self._send_period(owner, view, content, held, horizon)
+                sent = await self._send_period(owner, view, content, held, horizon)
             self._remaining_bytes.pop((link, held.start), None)
             self._report_progress()
-        await self._send_update(owner, calls.RestoreUpdate(view, has_new_records=True))
-        await self._wait_for_majority(owner, view, MIN_SECOND)
+            check = calls.PeriodCheck(view, held.start, encode_table(sent, held.start))
+            await self._wait_for_copies(owner, configuration.placements[link], check)
+            await self._send_update(owner, calls.RestoreUpdate(view, compares_replicas=True))
+        await self._wait_for_majority(owner, view)
         await self._send_update(owner, calls.RestoreUpdate(view, is_final=True))
 
     async def _send_period(
         self, owner: str, view: calls.LinkView, link: LinkContent, held: Period, horizon: int
-    ) -> None:
-        """Send what the owner lacks, given that it has `held`."""
+    ) -> RangeTable:
+        """Send what the owner lacks, given that it has `held`. Return all that is not damaged."""
         start, entry, covered = held.start, link.periods[held.start], held.decode_covered()
         damaged: list[RangeTable] = []
 
@@ -257,10 +266,11 @@ class _HistoryRestore:
         for offset in range(0, len(chunks), MAX_REQUEST_CHUNKS):
             update = calls.RestoreUpdate(view, chunks[offset : offset + MAX_REQUEST_CHUNKS])
             await self._send_update(owner, update)
-        abandoned = {start: encode_table(RangeTable.from_tables(damaged), start)} if damaged else {}
-        await self._send_update(
-            owner, calls.RestoreUpdate(view, [], abandoned, has_new_records=True)
-        )
+        abandoned = RangeTable.from_tables(damaged)
+        if damaged:
+            update = calls.RestoreUpdate(view, abandoned={start: encode_table(abandoned, start)})
+            await self._send_update(owner, update)
+        return decode_table(entry.known, start).subtract_table(abandoned)
 
     async def _send_segment(
         self, owner: str, view: calls.LinkView, address_count: int, segment: Segment
@@ -287,19 +297,30 @@ class _HistoryRestore:
         end = await self._nodes.send_request(calls.UPDATE_RESTORE, owner, update)
         return MIN_SECOND if end is None else end
 
-    async def _wait_for_majority(self, owner: str, view: calls.LinkView, start: int) -> None:
-        """Return once a majority has the history from second `start` on."""
-        update, previous_end, change_time = calls.RestoreUpdate(view), None, time.monotonic()
-        while (end := await self._send_update(owner, update)) > start:
+    async def _wait_for_copies(
+        self, owner: str, replicas: ReplicaSet, check: calls.PeriodCheck
+    ) -> None:
+        """The owner would compare a period on which they differ slowly, range by range."""
+        start_time, quorum_time = time.monotonic(), math.inf
+        transport = self._nodes.session.transport
+        while True:
+            await self._send_update(owner, calls.RestoreUpdate(check.view, requests_copies=True))
+            replies = await calls.CHECK_PERIOD.gather_replies(
+                transport, replicas.nodes, check, _CHECK_TIMEOUT_SECONDS
+            )
             now = time.monotonic()
-            if previous_end not in (None, end):
-                self._progress_time = change_time = now
-            elif now > change_time + _STALL_SECONDS:
-                raise UnavailableError("no majority of its replicas copies its history")
-            # The owner's comparison in progress may have begun before the last segment arrived.
-            update = calls.RestoreUpdate(view, has_new_records=previous_end == end)
-            previous_end = end
-            await asyncio.sleep(min(max((now - change_time) / 2, _POLL_SECONDS), _MAX_POLL_SECONDS))
+            if replicas.is_quorum_without_newcomer([node for node in replies if replies[node]]):
+                quorum_time = min(quorum_time, now)
+                if all(replies.values()) or now > quorum_time + _STRAGGLER_SECONDS:
+                    self._progress_time = now
+                    return
+            await _pause_polling(start_time)
+
+    async def _wait_for_majority(self, owner: str, view: calls.LinkView) -> None:
+        """Return once the owner has found the whole history on a majority."""
+        update, start_time = calls.RestoreUpdate(view, compares_replicas=True), time.monotonic()
+        while await self._send_update(owner, update) > MIN_SECOND:
+            await _pause_polling(start_time)
 
     def _report_progress(self) -> None:
         if byte_count := self._downloader.byte_count:

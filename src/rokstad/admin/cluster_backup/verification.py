@@ -13,6 +13,7 @@ from rokstad.admin.cluster_backup.repository import (
     Snapshot,
     format_segment_object,
 )
+from rokstad.resolver import run_event_loop
 from rokstad.storage.errors import DamagedDataError
 from rokstad.storage.segment import INDEX_SUFFIX, Segment, SegmentIndex
 from rokstad.storage.segment_transfer import PIECE_BYTES, Piece, verify_piece
@@ -114,4 +115,4 @@ def verify_backup(
         await verification.check_links(snapshot)
         return selected, snapshot, verification
 
-    return asyncio.run(check_snapshot())
+    return run_event_loop(check_snapshot())
