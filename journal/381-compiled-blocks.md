@@ -81,7 +81,7 @@ The message of `1e07b154` says that each of its changes saves a third. That is o
 A collector takes **two thirds** of its CPU time at `5d861fb`, and 0.63 in an earthquake. The targets
 were a quarter and a half. `docs/cost.md` has the table. In it, both versions replayed in turns of 10 s
 on one CPU, since the machine's speed varied twofold. In the same runs before the last steps, the
-earthquake took 32 µs at `3463b32`, so the backlog's rounds had brought more than half of that gain.
+earthquake took 32 µs at `3463b32`, so more than half of that gain is from earlier changes.
 
 ## What stands in the way
 
