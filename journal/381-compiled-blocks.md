@@ -83,6 +83,14 @@ were a quarter and a half. `docs/cost.md` has the table. In it, both versions re
 on one CPU, since the machine's speed varied twofold. In the same runs before the last steps, the
 earthquake took 32 µs at `3463b32`, so more than half of that gain is from earlier changes.
 
+**The saturated cluster shows no gain in its steady window,** and 1.26 times over the whole run: see
+`docs/cost.md`. Its field now waits only for each tick's answer, in both versions. Two things were
+not traced. The new nodes idle for 7 to 44% of the time, and the field takes 13 µs per reading
+instead of 8, so the ticks may wait for something. And the window is set by the stream's progress,
+while each link runs at its own speed, so it mixes cold starts and the storm differently in each
+version. A window of link seconds would be fairer. With 4,000 sensors on 3 nodes and no storm, the
+workers took 7.0 µs in one profiled run, a third of it for blocks that were not routine.
+
 ## What stands in the way
 
 A settled link of 300 sensors, in µs per reading, of 4.3 in that run:
