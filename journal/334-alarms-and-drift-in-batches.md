@@ -23,6 +23,10 @@ Drift and alarms took 4 to 4.5 µs per reading in the nodes of the real-time fle
 | Steps of 30 s; small records for notifications | The same | **0.84** | **0.81** | **57** |
 | `3463b32` | 420 to 600 of 620, `--no-storm`; 2 | 2.56 | 1.41 | 97 |
 | All steps | The same | **1.07** | **0.62** | **50** |
+| `3463b32` | 240 to 350 of 360, with 100 critical crossings; about 4 | 3.38 | 1.90 | 247 |
+| All steps | The same, side by side | 1.73 | 1.13 | 91 |
+
+In that last pair, a critical reading reached its webhook after 1.26 and 1.23 s at the median, and 10.3 and 11.1 s at most. No alarm was wrong or missing.
 
 Other changes to replication landed between these runs, so not all of the bytes' gain is from here. The target was 1 µs for both. **It is missed, at 1.7.** No function now has over 0.1. Of the storm's 1.65, events and their commits take about 0.35, new and active departures 0.14, the models' fits 0.2, and the screen and the sources 0.25. This fleet always has 2% of its sensors at a limit; one without events was not measured.
 
@@ -41,6 +45,7 @@ One write for the checkpoint and its chunk was rejected. An owner that is cut of
 ## Others
 - A flood of 12,000 events takes 1.3 to 1.85 s, against 1.7 to 2.3 before and 1.1 to 1.2 at `5d861fb`. An event's view is kept for a prompt first attempt, and webhooks use aiohttp.
 - A new owner loads a link's drift history in 42 ms instead of 91, and 153 instead of 328 with 90 minutes in the log. It pauses four times as long after each link. That pause was not measured on a large fleet.
+- When a restore adds a week of history with many gaps, drift's catch-up can fill a core for a minute. Each of its steps lists all missing ranges again. That is not fixed.
 
 ## Wrong guesses
 - One NumPy batch for all of a node's links should have been the cheapest screen. It took 0.30 µs, and a call per block takes 0.08: a node's commits arrive in several turns of the loop.
