@@ -121,6 +121,23 @@ def test_row_states_the_period_of_its_envelopes(rows):
     }
 
 
+@pytest.mark.parametrize(
+    ("name", "start", "end", "expected"),
+    [
+        # The last reading is at 589, and the envelope before the period ends with the value 0.
+        ("enveloped", 690, 750, ("complete", 679, 0, 0)),
+        # The seconds from 610 have neither a reading nor an envelope.
+        ("newest", 725, 726, ("partial", 609, 10, 115)),
+    ],
+)
+def test_baseline_of_a_period_within_the_backlog(cluster, name, start, end, expected):
+    period = {"start": format_time(START + start), "end": format_time(START + end)}
+    with cluster.create_client() as client:
+        [row] = client.get_extremes(sensor=name, **period).to_pylist()
+    baseline = row["baseline_at"].timestamp() - START, round(row["baseline"])
+    assert (row["state"], *baseline, row["pending_seconds"]) == expected
+
+
 def test_order_is_by_magnitude(cluster, rows):
     assert [*rows][:4] == ["enveloped", "read", "coded", "slow"]
     assert [*rows][-1] == "<b>waiting"

@@ -14,7 +14,7 @@ class SensorExtremes:
     """A sensor's valid readings and envelopes, which lie in `[start, end)`.
 
     An envelope is indivisible, so that range can exceed the requested period. `baseline` is the
-    last valid reading before the period, or else the first in it. `change` is `last` minus
+    last valid sample before the period, or else the first in it. `change` is `last` minus
     `baseline`, and `excursion` is the same for the farther of `min` and `max`.
 
     With the state `partial` or `unknown`, the true extremes can be wider. `pending_seconds` may

@@ -33,8 +33,9 @@ class ExtremesReport(msgspec.Struct, array_like=True):
     """One installation in a period.
 
     `known` encloses its readings of the period and the envelopes that were used, whose extremes
-    are in `envelope_values`. `baseline` is the last valid reading before the period, or else the
-    first in it. `pending_age` is that of the first second that no reading or envelope covers.
+    are in `envelope_values`. `baseline` is the last valid sample before the period, or else the
+    first in it. `pending_age` is that of the first second after it that no reading or envelope
+    covers.
     """
 
     known: Range | None = None
@@ -80,6 +81,8 @@ class LinkExtremes:
         # By address: the searches before the period, from its start, and from its end.
         self._searches: dict[int, tuple[_Search, _Search, _Search]] = {}
         self._reading: list[tuple[_Search, SpanPlan]] = []
+        # By address: the valid envelopes whose last sample precedes the period, with its value.
+        self._earlier_envelopes: dict[int, list[tuple[Envelope, float]]] = {}
 
     def add_installation(self, series: StoredSeries, flagged: Sequence[Range]) -> None:
         """Include `series`, without the readings of the seconds `flagged`."""
@@ -95,15 +98,17 @@ class LinkExtremes:
         report = self._reports[series.sensor.address] = ExtremesReport()
         if start == MIN_SECOND and series.get_start() is None:
             start = min(series.estimate_start(), self._now - 1)
-        # The link time can be that of a node with a slow clock.
-        due_end = max(self._now, series.get_stored_end())
-        start, end = series.clamp_to_start(start), min(end, series.end, due_end)
+        start, end = series.clamp_to_start(start), min(end, series.end, self._get_due_end(series))
         pending, lost = [], []
         if start < end:
             plan = series.plan_span(start, end)
             pending, lost = list(plan.undecoded), list(plan.lost)
         known = covered[:1] + covered[-1:]
-        envelopes = _select_valid(series, flagged) if pending or lost else []
+        has_earlier_gap = not earlier or earlier[-1][1] < start
+        envelopes = _select_valid(series, flagged) if pending or lost or has_earlier_gap else []
+        self._earlier_envelopes[series.sensor.address] = [
+            (each, values[2]) for each, values in envelopes if each.last_second < self._period[0]
+        ]
         for envelope, (minimum, maximum, last) in envelopes:
             bounds = envelope.start, envelope.end
             if clip_ranges(pending, *bounds) or clip_ranges(lost, *bounds):
@@ -115,8 +120,8 @@ class LinkExtremes:
                     remove_range(lost, *bounds)
         if known:
             report.known = min(each[0] for each in known), max(each[1] for each in known)
-        report.pending_age = compute_delay(series.sensor, due_end - pending[0][0]) if pending else 0
-        report.pending_seconds, report.lost_seconds = _count_seconds(pending), _count_seconds(lost)
+        report.lost_seconds = _count_seconds(lost)
+        self._add_pending(series, pending)
 
     def plan_reads(self) -> list[SpanPlan]:
         """Return the spans to pass to `examine_symbols`, or none once the reports are ready."""
@@ -148,13 +153,42 @@ class LinkExtremes:
     def build_reports(self) -> dict[int, ExtremesReport]:
         for address, (before, first, last) in self._searches.items():
             report = self._reports[address]
-            report.baseline = before.sample or first.sample
+            envelopes = self._earlier_envelopes[address]
+            samples = ((each.last_second, value) for each, value in envelopes)
+            previous = _find_later(before.sample, *samples)
+            report.baseline = previous or first.sample
+            self._add_pending(before.series, self._list_baseline_gaps(before.series, previous))
             report.last = _find_later(report.last, last.sample)
             baseline = report.baseline and (report.baseline[0], report.baseline[0] + 1)
             ranges = filter(None, (report.known, baseline))
             errors = (part for each in ranges for part in last.series.list_time_errors(*each))
             report.time_error = max((each.time_error for each in errors), default=0)
         return self._reports
+
+    def _list_baseline_gaps(self, series: StoredSeries, previous: Sample | None) -> list[Range]:
+        """Return the pending seconds before the report that may have a sample after `previous`."""
+        known = self._reports[series.sensor.address].known
+        start = previous[0] + 1 if previous else series.get_start()
+        if not known or start is None:
+            return []
+        start, end = series.clamp_to_start(start), min(self._period[0], known[0])
+        pending = list(series.plan_span(start, end).undecoded) if start < end else []
+        for envelope, _ in self._earlier_envelopes[series.sensor.address]:
+            if envelope.is_complete:
+                remove_range(pending, envelope.start, envelope.end)
+        return pending
+
+    def _add_pending(self, series: StoredSeries, pending: Sequence[Range]) -> None:
+        """`pending` precedes the seconds that the report already counts."""
+        if pending:
+            report = self._reports[series.sensor.address]
+            report.pending_seconds += _count_seconds(pending)
+            delay_seconds = self._get_due_end(series) - pending[0][0]
+            report.pending_age = compute_delay(series.sensor, delay_seconds)
+
+    def _get_due_end(self, series: StoredSeries) -> int:
+        # The link time can be that of a node with a slow clock.
+        return max(self._now, series.get_stored_end())
 
 
 def list_needed_envelopes(series: StoredSeries) -> list[Envelope]:
