@@ -64,6 +64,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 311: [Radio format 5](311-radio-format-5.md)
 - 370: [Collecting a backlog in rounds](370-backlog-rounds.md)
 - 371: [Weak sensors, cold starts, bursts and earthquakes](371-short-backlogs.md)
+- 372: [Envelopes, and detecting the end of shaking](372-envelopes.md)
+- 373: [Cold starts, loss, weak sensors and the earthquake's recovery](373-scheduler-regressions.md)
 
 ## Devices, identity and time
 
