@@ -28,7 +28,7 @@ Each costs a round, which is 0.7% of two hours' bits and makes a full link late.
 | The first block set the usual roughness, and it fell faster than it rose | Two rounds in 20 minutes of `irregular` | The greatest of three blocks, then steps of +0.5 and −0.25. None in 6 h of each field, offline. |
 | The indicators came from the first rough blocks only | A false end in the middle of the shaking | Late blocks rank them too. |
 | A storm reached 5 half-octaves | 3 of 10 storm links of the fleet | 8, unless the link has just begun to fall behind or has shaken |
-| A backlog's probes compared the present with a calm past | Nine rounds in one recovery of `storm` | The same |
+| A backlog's probes compared the present with a calm past | Up to 3,600 envelopes in one recovery of `storm` | The same |
 
 ## Limits
 - Shaking that fades into the ordinary field has no detectable end. With an amplitude that fell to 0.15, one run started its round just before the nominal end, and its extremes took 143 s.

@@ -39,13 +39,16 @@ By the end of the block, in seconds after the onset, on one seed before the last
 | A lease during a lag of up to 22 s, 436 sensors | 58% late against 27% |
 | Rates during congestion, in 15% of the airtime | 34% late: commands cost at once, and pay only with a lease |
 | Reports after 1.1 rounds | `irregular`'s `/latest` 122 s against 123, and 3% slower recoveries |
+| Letting a share of the sensors, in proportion to the lag, skip one boundary | 440 sensors on time after 1,050 s against 1,290, with equally many late readings and a p99 age of 112 s against 74 in seconds 420 to 600 |
 | The oldest value first, among weak sensors | No change |
 
 ## Why 436 sensors need over 240 s
-Until second 240 they have 84 s of self-contained readings, 46 s of syndromes, three packets each for 96 s, and 28 s of commands: 285 s with loss and beacons. Then the return from rounds to the grid leaves a lag of 12 to 15 s, which polling drains at 1 to 3%, and no lease starts before that. Returning a fraction of the sensors per block length would avoid that lag; we estimate 400 s.
+Until second 240 they have 84 s of self-contained readings, 46 s of syndromes, three packets each for 96 s, and 28 s of commands: 285 s with loss and beacons. These are estimates. Then the return from rounds to the grid leaves a lag of 12 to 15 s, which polling drains at 1 to 3%, and no lease starts before that. No rate is chosen while blocks wait, so the commands only begin then. A fix has to shorten both steps: each alone gained nothing.
+
+On equal seeds, 440 sensors have a settled p99 age of 61 s before and after these changes, and `storm` recovers from an outage in 3,205 s before and 3,306 s after, with its envelopes.
 
 ## The fleet's late links
-Links of 280 sensors of the fleet's field have a p99 age of 56 s in seconds 420 to 600 without the storm, and 59 to 63 s with it, as at `5d861fb`. The storm covers a sixth of the links. It grows fourfold within about two minutes, faster than the standing syndromes' bias follows, and an increment takes longer than the 4 s that a block of 56 s leaves. The idle airtime does not help, since the delay is the round trip. The largest ages, of 114 to 122 s, match the double blocks above.
+Links of 280 sensors of the fleet's field have a p99 age of 56 s in seconds 420 to 600 without the storm, and 59 to 63 s with it, as at `5d861fb`. The storm covers a sixth of the dams, so its larger links account for about 25. Increments rise while it grows, and one takes longer than the 4 s that a block of 56 s leaves; idle airtime does not shorten that round trip. We compared single links only, and did not match the fleet's late links against its storm. Its largest ages, of 114 to 122 s, would fit the double blocks above.
 
 ## Grants
 A backlog's grant takes 25 to 28 bits: 4.5 for the profile, 5.6 for the size, 6.7 for the range, 3.8 for the position, 2.6 for the second and 3 for the terms. At 20 bits, an outage would recover about 3% sooner, and a link with 30% loss could afford second copies. That changes the format, and was not built.
