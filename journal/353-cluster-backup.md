@@ -16,7 +16,7 @@ differ, and copies segments with the pieces and checks of repair ([352](352-repa
 | Uploads | One conditional PUT per file, from memory | A multipart upload of the library cannot be conditional, and a bucket can require that. |
 | The list of segments | An object per period, named by its inputs | One list per snapshot is up to 12 GB with dense gaps. With these names, an interrupted run finds its completed periods again. |
 | Consistency | Each request has a hash of the replica set and the addresses. A refusal makes the link begin again, from the digests. | Stopping moves for a backup of 30 hours |
-| The library | obstore: asynchronous, with conditional PUT | `pyarrow.fs` needs no new dependency, but has no conditional PUT. A directory uses our own synced writes. |
+| The library | obstore, which has conditional PUT | `pyarrow.fs` needs no new dependency, but has no conditional PUT. A directory uses our own synced writes. |
 
 ## The restore
 The nodes start with their metadata, the newest hour, and a state record with all the seconds that the backup has. No progress is stored.
@@ -53,6 +53,9 @@ One Python process is the limit for a fast store. The links are independent, so 
 ## Wrong guesses
 The owner first compared its replicas after each period, while the others were still copying it. A disputed period is compared as Python lists, and its
 lost ranges are written back as records, which with dense gaps took all three nodes to 100%. The command now waits until the replicas have a period.
+
+A command once printed its error and exited with another status. The likely cause is a thread of the library's asynchronous calls that needs the GIL
+during the interpreter's exit; it was not reproduced. The blocking calls are used since, and the times above are from before.
 
 Empty periods all have the digest 0, and a cache by digest made them one period. The restore then sent one period per timeout.
 

@@ -1,4 +1,8 @@
-"""Write-once objects in a directory or in an S3-compatible bucket."""
+"""Write-once objects in a directory or in an S3-compatible bucket.
+
+The library's blocking calls run in threads. Its asynchronous ones complete in threads of its own,
+which can still need the GIL while the interpreter exits, and then abort the process.
+"""
 
 import asyncio
 import os
@@ -49,8 +53,8 @@ class ObjectStore:
     async def list_sizes(self, prefix: str | None = None) -> dict[str, int]:
         """Return the size of each object under the directory `prefix`, by name."""
         with self._translate_errors(prefix or ""):
-            pages = self._store.list(prefix, chunk_size=1000)
-            return {each["path"]: each["size"] async for page in pages for each in page}
+            objects = await asyncio.to_thread(lambda: self._store.list(prefix).collect())
+            return {each["path"]: each["size"] for each in objects}
 
     async def create_object(self, name: str, data: bytes | bytearray) -> bool:
         """Store `data` atomically and durably. Return False if `name` exists instead."""
@@ -58,23 +62,24 @@ class ObjectStore:
             if self.directory:
                 return await asyncio.to_thread(_create_file, self.directory / name, data)
             try:
-                await self._store.put_async(name, data, mode="create")
+                await asyncio.to_thread(self._store.put, name, data, mode="create")
             except AlreadyExistsError:
                 return False
             return True
 
     async def read_object(self, name: str) -> bytes:
         with self._translate_errors(name):
-            return bytes(await (await self._store.get_async(name)).bytes_async())
+            return await asyncio.to_thread(lambda: bytes(self._store.get(name).bytes()))
 
     async def read_range(self, name: str, start: int, end: int) -> memoryview:
         """Return the bytes `[start, end)`, which must exist."""
         with self._translate_errors(name):
-            return memoryview(await self._store.get_range_async(name, start=start, end=end))
+            data = await asyncio.to_thread(self._store.get_range, name, start=start, end=end)
+            return memoryview(data)
 
     async def delete_objects(self, names: list[str]) -> None:
         with self._translate_errors(""):
-            await self._store.delete_async(names)
+            await asyncio.to_thread(self._store.delete, names)
 
     @contextmanager
     def _translate_errors(self, name: str) -> Iterator[None]:
