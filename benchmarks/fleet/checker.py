@@ -59,6 +59,8 @@ class ReadingChecker:
         # The workload has no missing samples, so a null value (NaN) is wrong.
         is_right = np.abs(values - self._samples[self._indices[rows], offsets]) <= ERROR_BOUND
         is_right &= seconds < self._retirement_seconds[rows]
+        # No event leaves a sample's time in doubt.
+        is_right &= pc.not_equal(readings["state"], "uncertain").to_numpy()[order]
         is_undecoded = pc.equal(readings["state"], "undecoded").to_numpy()[order]
         self.counts["checked"] += len(rows)
         self.counts["wrong"] += int((~is_right & ~is_undecoded).sum())

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rokstad.codec.packing import pack_symbols
 from rokstad.configuration.model import Configuration
@@ -17,6 +18,7 @@ from rokstad.protocol.rates import (
     StandingGrant,
 )
 from rokstad.protocol.records import Block, LinkSummary, RateRecord, SeriesStart, StateRecord
+from rokstad.protocol.streams import derive_branch_id
 from rokstad.storage.summary import merge_records
 from tests.support.simulated_cluster import validators
 from tests.support.simulated_cluster.history import (
@@ -59,6 +61,8 @@ def validate_events(events):
 
 FIRST, SECOND, RATE = build_block(0, 0, 0), build_block(2, 0, 0), build_rate_record(10)
 RECORDS = [FIRST, SECOND, RATE, SeriesStart(0, 0), StateRecord(COUNTER_KEY, (1, 1), b"2")]
+# The first block, under the ids of two other branches of its address.
+FORKED, REFORKED = (replace(FIRST, stream_id=derive_branch_id(each, 0)) for each in (7, 8))
 SAVED = [*build_syncs("AB", *RECORDS), Acknowledgement("link", RECORDS)]
 
 
@@ -73,6 +77,9 @@ def test_valid_history_is_accepted():
     [
         [*build_syncs("AA", FIRST), Acknowledgement("link", [FIRST]), *build_syncs("B", FIRST)],
         [*build_syncs("A", FIRST), Delivery("link", FIRST)],
+        [*build_syncs("A", FIRST), *build_syncs("B", FORKED), Acknowledgement("link", [FIRST])],
+        [*build_syncs("A", FIRST), *build_syncs("B", FORKED), Delivery("link", FIRST)],
+        [*build_syncs("AB", FORKED), Acknowledgement("link", [REFORKED])],
         [*SAVED, Delivery("link", build_block(0, 0, LOST))],
         [*SAVED, build_read(*RECORDS, StateRecord(COUNTER_KEY, (2, 1), b"1"))],
         *([*SAVED, build_read(*set(RECORDS) - {omitted})] for omitted in RECORDS),

@@ -49,3 +49,10 @@ def test_model_accepts_a_changed_row_only_if_the_stream_was_told():
     changed = SimpleNamespace(sensor_id="a", start=convert_to_datetime(5), end=None)
     model.record_stream(1, [changed], [])
     model.validate_final_query([READING])
+
+
+def test_model_refuses_a_changed_row_that_was_streamed_after_the_notice():
+    model = SeriesModel()
+    model.record_stream(0, [SimpleNamespace(sensor_id=None, start=None, end=None)], [LOST])
+    with pytest.raises(SeriesViolationError):
+        model.validate_final_query([READING])

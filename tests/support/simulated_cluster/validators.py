@@ -62,16 +62,18 @@ def validate_history(history: History) -> None:
 
 def validate_durability(history: History) -> None:
     """Whatever is acknowledged or delivered is on a majority, and in every later read."""
-    holders: dict[Hashable, set[str]] = defaultdict(set)
+    # By link and fact, then by the id under which it is stored.
+    holders: dict[Hashable, dict[int, set[str]]] = defaultdict(lambda: defaultdict(set))
     saved: dict[str, _SavedState] = defaultdict(_SavedState)
     for index, event in enumerate(history.events):
         if isinstance(event, Sync):
-            for fact in _iterate_facts(event.records):
-                holders[event.link, fact].add(event.node)
+            for branch_id, fact in _iterate_facts(event.records):
+                holders[event.link, fact][branch_id].add(event.node)
         elif isinstance(event, Acknowledgement | Delivery):
             records = [event.block] if isinstance(event, Delivery) else event.records
-            for fact in _iterate_facts(records):
-                if len(nodes := holders[event.link, fact]) < history.majority_size:
+            for branch_id, fact in _iterate_facts(records):
+                nodes = _select_holders(holders[event.link, fact], branch_id)
+                if len(nodes) < history.majority_size:
                     raise DurabilityError(f"event {index}: {fact} of {event} is only on {nodes}")
             if isinstance(event, Delivery) and saved[event.link].has_lost_reading(event.block):
                 raise DurabilityError(f"event {index}: {event} has a saved reading as lost")
@@ -169,15 +171,27 @@ def _discards_parameters(previous: RateRecord, record: RateRecord) -> bool:
     )
 
 
-def _iterate_facts(records: list[Record]) -> Iterator[Hashable]:
+def _iterate_facts(records: list[Record]) -> Iterator[tuple[int, Hashable]]:
+    """Yield each fact's branch id, or 0 without one, and the fact with an address instead."""
     for record in records:
-        # A collector knows a first branch under its address, which need not be its stored id.
-        if hasattr(record, "stream_id") and not isinstance(record, RateRecord | Stream):
-            record = replace(record, stream_id=get_address(record.stream_id))
         if isinstance(record, Block | LostRange):
-            yield from ((record.stream_id, second) for second in range(record.start, record.end))
+            address, seconds = get_address(record.stream_id), range(record.start, record.end)
+            yield from ((record.stream_id, (address, second)) for second in seconds)
+        elif hasattr(record, "stream_id") and not isinstance(record, RateRecord | Stream):
+            yield record.stream_id, replace(record, stream_id=get_address(record.stream_id))
         else:
-            yield record
+            yield 0, record
+
+
+def _select_holders(holders: dict[int, set[str]], branch_id: int) -> set[str]:
+    """Return the most nodes that store a fact under one id that `branch_id` can stand for.
+
+    Outside the store, the branch that an installation follows has the address as its id, and the
+    branch that is stored under the address has the id of the followed one.
+    """
+    address = get_address(branch_id)
+    keys = holders if branch_id == address else holders.keys() & {branch_id, address}
+    return max((holders[key] for key in keys), key=len, default=set())
 
 
 def _rank_state(record: StateRecord) -> tuple[int, ...]:
