@@ -56,16 +56,20 @@ def roll_back_majority(cluster, snapshot):
 def get_branch_coverage(cluster, flash):
     """Return the stored ranges of the branch that the newest stream of `flash` ends."""
     stored = cluster.get_owned_link().view.stored
-    (key,) = [
+    keys = [
         key
         for key, branch in stored.branches.items()
         if get_address(key) == 0 and branch.streams[-1].stream_id == flash.stream_id
     ]
-    return key, stored.covered.get(key, [])
+    assert len(keys) == 1
+    return keys[0], stored.covered.get(keys[0], [])
 
 
 HIDDEN_COPY = pytest.param(
-    True, marks=pytest.mark.xfail(strict=True, reason="two owners continue one branch differently")
+    True,
+    marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="two owners continue one branch differently"
+    ),
 )
 
 

@@ -79,8 +79,26 @@ def hide_abandonment(cluster, *, has_gateway_restarted):
     return sealed
 
 
-def test_hidden_seal_stops_only_the_rows_past_it(cluster):
-    sealed = hide_abandonment(cluster, has_gateway_restarted=False)
+@pytest.mark.parametrize(
+    "restart",
+    [
+        None,
+        "after_rollback",
+        pytest.param(
+            "with_rollback",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only the gateway shows a hidden seal"
+            ),
+        ),
+    ],
+)
+def test_hidden_seal_stops_only_the_rows_past_it(cluster, restart):
+    sealed = hide_abandonment(cluster, has_gateway_restarted=restart == "with_rollback")
+    if restart == "after_rollback":
+        cluster.kill_nodes("BC")
+        restart_gateway(cluster)
+        cluster.start_nodes("BC")
+        cluster.run_for(60)
     source, configuration = get_source(cluster)
     lost_start, now = sealed.sealed_gaps.ranges[-1][0], cluster.site.fields[LINK].second
     stream = OrderedStream(Cursor(Selection()), Catalog(configuration.links, 1))
