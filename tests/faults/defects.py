@@ -1,5 +1,6 @@
 """Defects that the launcher patches into nodes and gateways, for the checkers to detect."""
 
+import itertools
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -87,11 +88,15 @@ def accept_stale_version() -> None:
 
 
 def overfill_beacon_seconds() -> None:
-    """A beacon has the most copies, each of which may fill a second."""
-    choose_shape = Pacer.choose_shape
+    """Every tenth beacon has the most copies, each of which may fill a second.
+
+    If all had, a full link would deliver nothing, and the run would time out before its checkers.
+    """
+    choose_shape, beacon_numbers = Pacer.choose_shape, itertools.count(1)
 
     def choose_most_copies(*arguments, **options):
-        return MAX_COPY_COUNT, choose_shape(*arguments, **options)[1]
+        copy_count, size = choose_shape(*arguments, **options)
+        return copy_count if next(beacon_numbers) % 10 else MAX_COPY_COUNT, size
 
     Pacer.choose_shape = choose_most_copies
     frames.get_max_beacon_size = lambda airtime, *_: airtime.max_size
