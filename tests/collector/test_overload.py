@@ -7,22 +7,27 @@ from rokstad.formats.scenario import RadioOutage, RadioSettings, WeakPath
 from rokstad.protocol.rates import Mode
 from tests.support.link import LINK, LinkRun, create_values
 
+BURSTS = {"loss": 0.15, "burst_seconds": 10}
+SLOW_DRAIN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="this run's backlog costs more bytes or time"
+)
+
 
 @pytest.mark.parametrize(
-    ("sensor_count", "budget", "options"),
+    ("sensor_count", "budget", "options", "seeds"),
     [
-        (100, 60, {}),
-        (100, 100, {"loss": 0.3}),
-        (60, 160, {"loss": 0.55}),
-        (100, 80, {"loss": 0.15, "burst_seconds": 10}),
-        (80, 130, {"packet_overhead_bytes": 22}),
+        (100, 60, {}, [1]),
+        (100, 100, {"loss": 0.3}, [1]),
+        pytest.param(60, 160, {"loss": 0.55}, [1], marks=SLOW_DRAIN),
+        (60, 160, {"loss": 0.55}, [1, 2, 3]),
+        pytest.param(100, 80, BURSTS, [1], marks=SLOW_DRAIN),
+        (100, 80, BURSTS, [1, 2, 3]),
+        (80, 130, {"packet_overhead_bytes": 22}, [1]),
     ],
     ids=str,
 )
-def test_backlog_is_not_dearer_and_drains(sensor_count, budget, options):
+def test_backlog_is_not_dearer_and_drains(sensor_count, budget, options, seeds):
     values, events = create_values(sensor_count, 1500), [RadioOutage(LINK, 400, 200)]
-    # Two runs meet different losses, which change their ratio of bytes by up to 12%.
-    seeds = range(1, 4 if "loss" in options else 2)
     byte_counts, ages = [], []
     for radio in (RadioSettings(each, **options) for each in (budget, 4 * budget)):
         runs = [

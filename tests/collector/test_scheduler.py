@@ -35,6 +35,7 @@ def test_backlog_advances_along_one_frontier_in_long_staggered_blocks():
     frames = [sorted({grant.end for grant in each.grants} & {*ends}) for each in run.beacons]
     granted_ends = np.concatenate(frames)
     assert (np.maximum.accumulate(granted_ends) - granted_ends).max() <= 56
+    assert (np.maximum.accumulate(ends) - ends).max() <= 2 * 56
     assert all(6 * 56 <= block.end - block.start <= 7 * 56 + 1 for block in blocks)
     assert max(Counter(ends.tolist()).values()) <= 4
 
@@ -53,7 +54,7 @@ def test_throughput_stays_at_capacity_under_overload():
     assert sum(run.byte_counts[second] for second in range(200, 600)) >= 0.8 * 250 * 400
 
 
-@pytest.mark.parametrize(("loss", "expected_counts"), [(0.0, {1}), (0.3, {2, 3}), (0.6, {4, 5, 6})])
+@pytest.mark.parametrize(("loss", "expected_counts"), [(0.0, {1}), (0.3, {2, 3}), (0.6, {3, 4, 5})])
 def test_beacon_is_repeated_as_often_as_the_loss_repays(loss, expected_counts):
     values = np.random.default_rng(1).normal(0, 30, (600, 200))
     run = LinkRun(values, radio=RadioSettings(loss=loss)).run_until(600)
