@@ -19,7 +19,7 @@ class SeriesModel:
         self._rows_by_revision = defaultdict(dict)
         # The consumer's copy, and each sensor's next second.
         self._copy, self._positions = {}, {}
-        # Each range that it has been told to read again, with the first seconds streamed after that.
+        # Each range that it has been told to read again, with the first seconds streamed since.
         self._changed = []
 
     def record_correction(self):
