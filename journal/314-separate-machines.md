@@ -3,3 +3,38 @@
 ## Questions that one machine cannot answer
 1. [300](300-limits-at-full-size.md) found that this fleet collapses when a lost site returns. Do digests, bounded queues and probes prevent that, and what fails first now?
 2. The fleet needs about 50 cores with its simulated sensors, and round trips between sites. One machine has neither.
+
+## Method
+`benchmarks.hosts`: 20 virtual machines with 2 AMD EPYC cores and 8 GiB, in sites of 7, 7 and 6. Round trips were 20, 40 and 50 ms between the sites, and 30 to 50 ms to the dams. Six further machines ran 100,000 sensors each, on 2,945 FSK links in all, with 102 consumers. Traffic went through tunnels, which took a tenth of a core per node. Speeds differ between such machines by up to twice. There is one run per commit, and the first three were ended early, so their readings were not all checked. A link is *stalled* while a sensor's newest reading is over 120 s old.
+
+## Run 1, `81a025a`: the cold start sustains its own overload
+No fault was needed. Half of the nodes stayed at 100% CPU, 1,150 links stalled, and 431 still were after 12 minutes. Those links reported 34 to 60% loss on a radio with 5%.
+
+A beacon is due one second after its tick. A worker that was 1.2 s behind still planned it, which was half of its work. The gateway dropped it, and the collector took the empty slots for losses and planned retries. A grant per block also costs several times the CPU of a standing grant, so a late link is a dear one.
+
+| Change | Reason |
+|---|---|
+| A tick has a deadline, which the worker checks when it reaches that tick. | The node had only checked that no newer tick had arrived. |
+| A round takes leased links first, and then the longest silent. | They stay cheap only while their lease is renewed. |
+| Half of the links have their beacons in odd seconds. | All planned in the same 0.6 s of every two seconds. This changes radio format 5, which was still open. |
+
+In virtual time, with 12 links and a worker whose time follows the bytes, the lag after 1,200 s was 1,121 s before, 781 s with the deadline, and 635 s with the order too. That model's single beacons took up to seconds, so it shows the loop but not the recovery. The parity was not measured by itself. On the machines, all three kept the reported loss at 5 to 6%.
+
+Telling the collector that the gateway had dropped a beacon would also correct the loss, but would not save the planning. It was not built.
+
+## Run 2, the deadline with `6683d7f`: shedding makes it worse
+A slow owner had just learned to resign a doubling share of its links, to any replica that had not done so in 30 s. That passed its test with one slow node. With all nodes busy, links went back and forth, and within four minutes 1,546 had no answering owner. A third of a node's time went to loading drift history for links that it would lose again.
+
+Now the *recipient* decides. It takes one link per second, and only while it has had spare time for 5 s. The coordinator's rebalancing was the other candidate, but it pauses while a node is down, which is when it is needed. Publishing each node's load in etcd would have limited no recipient across several senders.
+
+## Run 3, `8f21319`: no collapse, but a slow return
+The cold start drained, to 67 stalled links after 11 minutes; four nodes had started late and owned a third of their share. The first site then lost power for 120 s. New owners took 10.8 s at the median and 15.1 s at the 90th percentile. After the return, 1,100 links were stalled, and a quarter of the 5,045 replicas was still recovering after seven minutes.
+
+| Cause | Change |
+|---|---|
+| An election built all 600,000 `SensorInfo` on the event loop, to find the links' centroids. So did every `/cluster`, in a thread. | Both read the columns. |
+| The deadline bounds a worker's delay, so the test for overload no longer fired. | A second counts as slow if any tick in it was late. |
+| A busy node handled one repair frame per round. Its peers could not recover without its summaries, and could take none of its links before that. | Repair gets up to a fifth of its time, and a replica accepts links once it has caught up with one recovered peer. |
+| Eight links at a time fetched their two minutes, at seconds per answer. | 32 do. |
+
+We first took the limit on batches for the whole cause. But the blocks had all arrived while half of the links still waited, for one node.

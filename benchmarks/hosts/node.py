@@ -27,10 +27,9 @@ def read_counters(node: psutil.Process) -> Counter[str]:
     )
     for process in [node, *node.children(recursive=True)]:
         role = "node" if process == node else "etcd" if process.name() == "etcd" else "worker"
-        memory = process.memory_info()
         counters[f"{role}_seconds"] += sum(process.cpu_times()[:2])
         counters["written_bytes"] += process.io_counters().write_bytes
-        counters["memory_bytes"] += memory.rss - (memory.shared if role == "worker" else 0)
+        counters["memory_bytes"] += process.memory_full_info().pss
     return counters
 
 
