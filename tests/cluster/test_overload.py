@@ -291,3 +291,17 @@ def test_overloaded_worker_plans_no_late_beacon():
         assert workers.busy_seconds > 60
         assert cluster.site.late_beacon_count == 0
         workers.byte_seconds = 0.0
+
+
+def test_replicas_that_return_together_rarely_ask_each_other():
+    with run_cluster(link_count=10, sensor_count=2, sample_count=40) as cluster:
+        cluster.clients.is_enabled = False
+        cluster.kill_nodes("DE")
+        cluster.run_for(20)
+        counts = count_messages(cluster, "E")
+        for name in "ABC":
+            cluster.nodes[name].read_delay_seconds = 2.5
+        cluster.start_nodes("DE")
+        cluster.run_for(9)
+        assert "recovering" in map(cluster.nodes["D"].get_replica_state, cluster.links)
+        assert counts[messages.SummaryRequest] <= 5 * len(cluster.links)

@@ -39,6 +39,7 @@ class MaintenanceService:
 
     def __init__(self, context: NodeContext, data_plane: DataPlaneService) -> None:
         self.archiver = Archiver(context.store)
+        self.archiver.is_node_overloaded = data_plane.is_overloaded
         self._context = context
         self._data_plane = data_plane
         self._tier_copier = TierCopier(context, data_plane)

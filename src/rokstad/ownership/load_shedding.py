@@ -33,6 +33,11 @@ class LoadShedder:
         self._slow_seconds = 0.0
         self._spare_seconds = 0.0
 
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether it has been slow for longer than one stall would explain."""
+        return self._slow_seconds > _MAX_STEP_SECONDS
+
     def set_owners(self, owners: Mapping[str, str]) -> None:
         """Follow an election. The training of a new link's predictor is no lasting overload."""
         links = {link for link, owner in owners.items() if owner == self._name}

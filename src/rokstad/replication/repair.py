@@ -139,8 +139,23 @@ class Repairer:
             if not self._has_merged_peers:
                 if self._non_member_time is not None:
                     peers.update(self._list_unanswered_non_members())
-                peers.update(p for p in self._context.list_peers() if not self._merged_peers.get(p))
+                peers.update(self._list_needed_peers())
             self.start_merges(*sorted(peers))
+
+    def _list_needed_peers(self) -> list[str]:
+        """Return the unmerged peers, and if one is unresponsive, those that had not recovered.
+
+        Otherwise the replicas of a returning site would ask each other again and again.
+        """
+        peers = [each for each in self._context.list_peers() if each not in self._merged_peers]
+        is_blocked = not peers or any(
+            self._context.runtime.repair_requests.is_unresponsive(each)
+            or (each in self._contact_times and each not in self._merger.merges)
+            for each in peers
+        )
+        if is_blocked and self._repetition_timer.poll_expiry():
+            peers += [each for each in self._context.list_peers() if each in self._merged_peers]
+        return [each for each in peers if not self._merged_peers.get(each)]
 
     def _begin_merges(self) -> None:
         self._merger = Merger(
@@ -152,6 +167,7 @@ class Repairer:
             on_end=self._finish_merge,
         )
         self._request_timer = RetryTimer(self._clock, 0.25, 2.0)
+        self._repetition_timer = RetryTimer(self._clock, 1.0, 30.0)
         # Whether each completely merged peer had recovered.
         self._merged_peers: dict[str, bool] = {}
         # The nodes that do not store the link, and when those outside the set were first asked.

@@ -6,7 +6,8 @@ point leaves at worst a duplicate, which a later step removes.
 
 import shutil
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from operator import attrgetter
 
@@ -51,6 +52,8 @@ from rokstad.storage.tier_set import MAX_PERIOD_SECONDS
 _MAX_METADATA_BYTES = 1 << 20
 # A tier set usually has a fiftieth of the size of its sources.
 _MIN_SEGMENT_BYTES_PER_TIER_BYTE = 10
+# On an overloaded node, a step is followed by a pause of this many times its CPU time.
+_OVERLOAD_PAUSE_FACTOR = 9
 
 _logger = structlog.get_logger()
 
@@ -68,6 +71,7 @@ class Archiver:
         self.failure_count = 0
         # By link: repair is copying segments before this second, which would outdate its tiers.
         self.incomplete_ends: Mapping[str, int] = {}
+        self.is_node_overloaded: Callable[[], bool] = lambda: False
         self._store = store
         self._directory = store.directory
         self._stop_event = threading.Event()
@@ -256,12 +260,15 @@ class Archiver:
     @contextmanager
     def isolate_failure(self, link: str | None) -> Iterator[None]:
         """Log and count a storage error of the body, instead of raising it."""
+        start_seconds = time.thread_time()
         try:
             with translate_os_errors():
                 yield
         except StorageError as error:
             self.failure_count += 1
             _logger.warning("maintenance_failed", link=link, error=str(error))
+        if self.is_node_overloaded():
+            self._stop_event.wait(_OVERLOAD_PAUSE_FACTOR * (time.thread_time() - start_seconds))
 
 
 def read_unsealed_blocks(store: Store, link: str, hour: int) -> tuple[BlockTable, Coverage]:
