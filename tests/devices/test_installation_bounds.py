@@ -137,3 +137,9 @@ def test_one_wrong_clock_does_not_backdate_an_end(cluster, tmp_path):
     assert "needs --at" in replace_sensor(cluster, "b", 0, "--abandon-backlog")
     assert "needs --at" in replace_sensor(cluster, "b", 0)
     assert int(time.time()) <= parse_end(replace_sensor(cluster, "c", 0)) <= time.time()
+
+
+@pytest.mark.xfail(strict=True, reason="no other clock and no stored reading shows the error")
+def test_slow_clock_of_the_only_machine_does_not_backdate_an_end(cluster):
+    restart_with_slow_clock(cluster)
+    assert int(time.time()) <= parse_end(replace_sensor(cluster, "d", -600))
