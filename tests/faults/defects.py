@@ -90,7 +90,7 @@ def accept_stale_version() -> None:
 def overfill_beacon_seconds() -> None:
     """Every tenth beacon has the most copies, each of which may fill a second.
 
-    If all had, a full link would deliver nothing, and the run would time out before its checkers.
+    If all had, a full link would deliver nothing, and the run would wait for its timeout.
     """
     choose_shape, beacon_numbers = Pacer.choose_shape, itertools.count(1)
 
