@@ -130,6 +130,17 @@ def test_fork_replaces_readings_only_from_a_given_start_and_can_be_reversed():
     assert devices.list_branch_exclusions() == [(name, 10, 40)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy's downtime has blocks")
+def test_inclusion_of_a_restored_flash_reports_the_undelivered_seconds_as_lost():
+    devices = Devices()
+    devices.collect_stream(ROOT, 0, 20, 1)
+    # The copy is from second 10. It is restored at 30, when 10 samples have not been delivered.
+    name = devices.collect_stream(create_stream(ROOT, 10), 10, 30, math.nan)
+    devices.harness.commit_records(LINK, create_block(parse_branch(name, 0), 30, [2] * 10))
+    devices.include_branch(name)
+    assert [row[3] for row in devices.read_query()[20:]] == ["lost"] * 10 + ["ok"] * 10
+
+
 def test_inclusion_ends_the_wait_for_a_first_sample_that_was_never_reported():
     devices = Devices()
     [branch] = BranchRecorder(LinkSummary()).record_streams([ROOT])
