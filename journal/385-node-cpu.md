@@ -9,7 +9,7 @@ Without drift and alarms, the aim was 9 in all. Nobody had profiled it with its 
 run per column, in different periods, on a machine that other jobs shared. The same code costs up to 1.6 times as much
 at a load of 50 as at 12, so the later columns understate the gains. Frames are divided among their users by their counts. µs per reading:
 
-| | `3463b32` | `01ec1398` | Changes |
+| | `3463b32` | About `01ec1398` | Changes |
 |---|---|---|---|
 | Seconds of the run; load of the machine | 200 to 260; 12 | 420 to 480; 55 | |
 | Streams | 13.4 | 4.4 | [386](386-streams-and-queries.md) |
@@ -23,7 +23,13 @@ at a load of 50 as at 12, so the later columns understate the gains. Frames are 
 | **Nodes** | **42.0** | **23.1** | |
 | **etcd** | **3.3** | **1.5** | |
 
-FINAL
+**The aim is missed: about 20 µs remain, and 1.5 to 1.8 in etcd.** Without the sampler, `055c53ab` took 22.6 and 1.8 µs in seconds 220 to 330, with
+drift and alarms, on an AMD EPYC machine that also ran six other nodes. `3463b32` took 46.0 and 4.4 on that type of machine, but beside three
+other fleets, and 30.9 and 3.5 in entry 313. No pair of runs alternated on an idle machine.
+
+`benchmarks.failover`, once each and side by side: a new epoch after 1.5, 2.5, 4.0 and 3.8 s, against 1.3, 1.5, 5.9 and 4.6 at `3463b32`
+(kill, with the etcd leader; silence, with the leader). When the fleet lost a zone while the machine had no idle core, half of the links had
+a new owner after 4.6 and 5.2 s in two runs, and the last after 5.9 and 6.0. Entry 313 has 4.0 and 4.4, with idle cores.
 
 **The cost is in waking up.** A request to a small FastAPI application takes 370 µs in a loop, and 1,310 µs after 30 ms of sleep.
 Huge pages for the heap (`MADV_COLLAPSE`) made that 1,210, and binding the process to one CPU gained nothing. Neither was adopted.
@@ -61,14 +67,14 @@ frames too, but safety rests on no clock.
 |---|---|
 | Frames of routine writes and votes wait for the timer's next step, on a grid that all periodic checks share | Not separable from the noise. Wakeups fell from 117 to 80 per node and second, with all changes. |
 | Newest readings and envelopes wait for a batch | 1.05 immediate writes per node and second became 0.33; 7.4 transactions became 5.2 |
-| Checkpoints wait for their link's next tick | CHECKPOINTS |
+| Checkpoints wait for their link's next tick | 4.6 transactions at 0.9 immediate writes, in a cold start; no run has it alone |
 | The idle archiver runs every 0.4 s per stored link, not every 5 s | 0.66 to 0.09 µs |
 | An election hashes and expands no inventory | 45 ms to 2 ms per election, at 600,000 sensors |
 
 ## What stands in the way
 No function has over 0.7 µs now. In order of the expected gain:
 
-1. Fewer peers per node. A node exchanges about 60 frames a second with 19 peers. Links on shared replica sets would need 16, but a failover would load fewer nodes.
+1. Fewer peers per node. A node exchanges about 60 frames a second with 19 peers. Links on shared replica sets would need about a third of them, but a failover would load fewer nodes.
 2. A client that streams from its link's owner. The fleet's 73 link streams have about 35 distinct links, and hardly ever share a node.
 3. A summary is merged on the event loop for each periodic comparison and claim: 0.6 µs after 7 minutes, falling with the comparisons' rate.
 
@@ -83,6 +89,6 @@ The next three were pairs of sensors that shared their link's one alert cell a s
 ## A slow owner
 An owner with a majority and a lease kept its links however late their ticks were ([351](351-probes.md)). In `6683d7fd` it shed a tenth of
 them after 10 s of delays over 0.5 s, and then twice as many every 5 s. With one slow node at 73, 85 and 94% load and two dead ones,
-all 20 links of the simulation were current within 60 s; at 85 and 94%, 5 and 7 had stalled without it. A constant tenth was too slow,
+all 20 links of the simulation were current within 60 s; at 85 and 94%, 5 and 7 had stayed late without it. A constant tenth was too slow,
 since the successors could claim no epoch while the slow node's queue was 9 s long. **Only one slow node was tested.** With all nodes busy,
-at 600,000 sensors, links bounced between them and the cluster collapsed. The coordinator's rebalancing has replaced it.
+at 600,000 sensors, links bounced between them and the cluster collapsed. `1f62ac4c` replaced it.

@@ -20,7 +20,10 @@ The waits add up to 0.12 s to the age of a wide stream's usual reading, and up t
 determines the rows that follow it, so equal cursors can share them, and a consumer that falls behind opens its own from its last one.
 Each Arrow batch has all its dictionaries, so that it can follow those of another stream. A node keeps one batch per consumer, as before.
 
-STREAMS
+`benchmarks.fleet.load --fsk --zones 3 --sensors 15000 --nodes 5 --link-streams 1000` has 1,000 streams of 74 links. All were served, with no wrong,
+misordered or missing reading, for 0.15 cores per node. On an idle 32-core machine, at `51b9588e`, a query took 12 ms at the median and **94 ms at p99**.
+In two runs at loads of 26 to 50, p99 was 1.0 and 1.2 s; in the second, that was from 5 s of the run, and other quarters of a minute had 120 to 350 ms.
+A first run lost a quarter of its rows to the benchmark's deadline, probably because three processes checked all the streams. Each now has 25.
 
 ## Queries
 | Round trip | Now |
@@ -30,9 +33,18 @@ STREAMS
 | The owner's barrier | Unchanged |
 | The read | Only for longer results |
 
-QUERIES
+| One sensor's whole series | Median, p99, ms | Target for p99 |
+|---|---|---|
+| The fleet at `3463b32`, at a load of 12; beside three other fleets | 15, 160; 22, 252 | |
+| The fleet at `055c53ab`, beside six other nodes | 16, **98** | 50 |
+| Six nodes with 18,000 sensors, their frames delayed for round trips of 20, 35 and 50 ms, and the client's not | 62, 111 | 150 |
+
+Entry 313 has a p99 of 38 ms, later in a run. In a cold start, 67 bursts of 1,200 node-seconds had over 25 ms of CPU time, the longest 64 ms.
+That is too few for this tail. In the run with 98 ms, an event loop waited for a core as long as it ran: all nodes and workers of one machine wake with the same tick.
+Staggering the ticks by owner is untried.
 
 ## The raw export
 A link's 18 million rows as Arrow took 1.81 s of the node's CPU time against 1.74 at `5d861fb`; as CSV 1.93 against 1.94, and as Parquet 1.63 against 1.50
 (medians of five, alternating, at a load of 35). The profiles differ mainly in the reply's encoding, which lets the client do without a kernel.
-`_scale_symbols` now skips its search for special symbols. EXPORT
+`_scale_symbols` now skips its search for special symbols. **That did not close the gap:** after it, and after time errors were added to the rows,
+the three took 2.07, 2.01 and 1.91 s against 1.87, 2.02 and 1.69. The wall times were 3, 2 and 10% longer.
