@@ -1,10 +1,13 @@
 """The edge collectors of /cluster, from the reports that their links' owners have."""
 
 from collections.abc import Iterator, Mapping
+from datetime import UTC, datetime
 
 from rokstad.configuration.edges import EdgeInfo, read_edges
 from rokstad.configuration.model import Configuration
+from rokstad.delivery.times import convert_to_datetime
 from rokstad.delivery.views import ClusterView, EdgeState, EdgeView
+from rokstad.net.identities import EXPIRY_WARNING
 from rokstad.ownership.edge_messages import FILLING_SHARE, SpoolStatus
 
 
@@ -53,6 +56,13 @@ def _list_problems(view: EdgeView, statuses: list[SpoolStatus]) -> Iterator[str]
         yield "does not report; it may be collecting, or be down"
     if not all(each.has_current_key for each in statuses):
         yield "has an old key; run `rokstad provision --edge` again"
+    if expiry_second := min(filter(None, (each.expiry_second for each in statuses)), default=None):
+        expiry_time = convert_to_datetime(expiry_second)
+        if expiry_time - datetime.now(UTC) < EXPIRY_WARNING:
+            yield (
+                f"has a certificate that expires on {expiry_time:%Y-%m-%d}; "
+                "run `rokstad provision --edge` again"
+            )
     if count := sum(each.unplaced_count for each in statuses):
         yield (
             f"keeps {count:,} readings of devices that the register lacks; after a restore, "

@@ -85,6 +85,7 @@ class EdgeHost:
     ) -> None:
         self.spool, self._rng, self._clock = spool, rng, Clock()
         self.capacity_bytes = 1 << 62
+        self.expiry_second: int | None = None
         # False only for the comparison run of a simulation.
         self.has_side_information = True
         self.nodes = dict(nodes) | (spool.read_state(_NODES_KEY, dict[str, NodeInfo]) or {})
@@ -124,6 +125,7 @@ class EdgeHost:
             used_share=self.used_share,
             catch_up_seconds=math.ceil(byte_count / rate) if rate else None,
             unplaced_count=index.unplaced_count,
+            expiry_second=self.expiry_second,
         )
 
     def receive_gateway_frame(self, peer: str, frame: bytes) -> None:

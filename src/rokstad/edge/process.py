@@ -4,7 +4,7 @@ import asyncio
 import random
 import shutil
 import time
-from contextlib import aclosing, closing
+from contextlib import aclosing, closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -26,6 +26,7 @@ from rokstad.edge.webhook import LocalWebhook
 from rokstad.gateway.edge_messages import GATEWAY_CHANNEL
 from rokstad.net.credentials import Credentials
 from rokstad.net.gateway_driver import READ_CLOCKS
+from rokstad.net.identities import get_expiry_time
 from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind, Transport
 from rokstad.ownership.edge_messages import FILLING_SHARE
@@ -97,6 +98,10 @@ class EdgeProcess:
         while True:
             free_bytes = shutil.disk_usage(self._options.spool_path).free
             host.capacity_bytes = host.spool.byte_count + free_bytes - _RESERVED_BYTES
+            # A renewal can be replacing the file.
+            with suppress(OSError, ValueError):
+                identity = self._credentials.identity_file.read_bytes()
+                host.expiry_second = int(get_expiry_time(identity).timestamp())
             for view in (create_link_view(host, link) for link in host.links):
                 state = {key: getattr(view, key) for key in ("is_collecting", "owner", "problem")}
                 if states.get(view.link) != state:

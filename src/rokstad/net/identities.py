@@ -10,6 +10,10 @@ from cryptography.hazmat.primitives.asymmetric import ec
 AUTHORITY_LIFETIME = timedelta(days=20 * 365)
 
 
+# `status` reports a certificate that expires within this time.
+EXPIRY_WARNING = timedelta(days=90)
+
+
 def build_revocation_list(identity: bytes, serial_numbers: Sequence[str]) -> bytes:
     """Return a DER revocation list of hexadecimal `serial_numbers`, signed by `identity`."""
     now = datetime.now(UTC)

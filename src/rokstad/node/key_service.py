@@ -2,19 +2,18 @@
 
 import hashlib
 import time
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 
 import msgspec
 import structlog
 
 from rokstad.context.node_context import NodeContext
 from rokstad.net.calls import Call
-from rokstad.net.identities import get_expiry_time
+from rokstad.net.identities import EXPIRY_WARNING, get_expiry_time
 from rokstad.net.transport import PeerKind
 from rokstad.processes import wait_for_period
 
 _CHECK_SECONDS = 2.0
-_EXPIRY_WARNING = timedelta(days=90)
 _WARNING_INTERVAL_SECONDS = 3600.0
 
 _logger = structlog.get_logger()
@@ -55,7 +54,7 @@ class KeyService:
             await wait_for_period(_CHECK_SECONDS)
 
     def _is_expiring(self) -> bool:
-        return self.expiry_time - datetime.now(UTC) < _EXPIRY_WARNING
+        return self.expiry_time - datetime.now(UTC) < EXPIRY_WARNING
 
     def _check_certificates(self) -> str | None:
         if self._loaded_digest != self._checked_digest:

@@ -47,6 +47,8 @@ class SpoolStatus(msgspec.Struct, frozen=True, array_like=True):
     catch_up_seconds: _Count | None = None
     # The readings that no owner could place. The other figures of the link exclude them.
     unplaced_count: _Count = 0
+    # The Unix time at which the edge's certificate expires.
+    expiry_second: _Second | None = None
 
     @property
     def is_drained(self) -> bool:
