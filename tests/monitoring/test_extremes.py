@@ -9,14 +9,15 @@ import pytest
 from playwright.sync_api import expect
 
 from rokstad.codec.quantizer import quantize_values
-from rokstad.delivery.times import format_time
+from rokstad.delivery.extremes import LinkExtremes
+from rokstad.delivery.times import MAX_SECOND, format_time
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.records import Envelope, LostRange, NewestReading, SeriesStart
 from rokstad.storage.envelopes import list_envelopes
 from rokstad.storage.store import Store
 from tests.support.browser import GET_PLOT, sign_in
 from tests.support.cluster import run_command, wait_until
-from tests.support.delivery import create_block, create_sensor
+from tests.support.delivery import DeliveryHarness, create_block, create_sensor
 from tests.support.preloaded import START, start_cluster_with_records
 
 QUAKE, CALM = START + 600, START + 720
@@ -136,6 +137,17 @@ def test_baseline_of_a_period_within_the_backlog(cluster, name, start, end, expe
         [row] = client.get_extremes(sensor=name, **period).to_pylist()
     baseline = row["baseline_at"].timestamp() - START, round(row["baseline"])
     assert (row["state"], *baseline, row["pending_seconds"]) == expected
+
+
+def test_period_is_partial_until_link_time_reaches_its_end():
+    harness = DeliveryHarness(SENSORS[:1])
+    harness.commit_records("x", SeriesStart(0, START), create_series("read", 10))
+    pending_seconds = []
+    for end in (START + 30, MAX_SECOND):
+        extremes = LinkExtremes((START, end), now=START + 10)
+        extremes.add_installation(harness.sources["x"].get_series(0), ())
+        pending_seconds.append(extremes.build_reports()[0].pending_seconds)
+    assert pending_seconds == [20, 0]
 
 
 def test_order_is_by_magnitude(cluster, rows):

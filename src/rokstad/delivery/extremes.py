@@ -15,6 +15,7 @@ from rokstad.codec.quantizer import reconstruct_runs, reconstruct_values
 from rokstad.delivery.overview import compute_delay
 from rokstad.protocol.ranges import Range, find_gaps, remove_range, subtract_ranges
 from rokstad.protocol.records import Envelope
+from rokstad.protocol.seconds import MAX_SECOND
 from rokstad.protocol.validity import find_invalid_values, get_validity
 from rokstad.series.stored import SpanPlan, StoredSeries
 from rokstad.storage.coverage import HOUR_SECONDS, MIN_SECOND, clip_ranges
@@ -98,7 +99,9 @@ class LinkExtremes:
         report = self._reports[series.sensor.address] = ExtremesReport()
         if start == MIN_SECOND and series.get_start() is None:
             start = min(series.estimate_start(), self._now - 1)
-        start, end = series.clamp_to_start(start), min(end, series.end, self._get_due_end(series))
+        # The seconds up to a given end are pending, also if link time has not reached them.
+        end = self._get_due_end(series) if end >= MAX_SECOND else end
+        start, end = series.clamp_to_start(start), min(end, series.end)
         pending, lost = [], []
         if start < end:
             plan = series.plan_span(start, end)
