@@ -85,14 +85,18 @@ def test_cluster_returns_from_a_bucket_after_the_loss_of_every_disk(server, scen
             with pytest.raises(UnavailableError, match=message):
                 client.read_readings(link=LINKS[0], start=START, end=RANGES[0][1])
 
+        # The timer's backup makes a snapshot of the new incarnation the newest.
+        run_command("cluster", "backup", directory, LOCATION)
         assert "Sent " in run_command("cluster", "restore", directory, LOCATION).stdout
         check_history(cluster)
         with cluster.create_client() as client:
             verify_readings(scenario, client.read_readings(link=live_links))
             assert "restore" not in str(client.get_cluster().problems)
         assert SECRET.encode() in cluster.read_configuration(names[0]).documents["alarms"]
-        error = run_command("cluster", "restore", directory, LOCATION, expected_status=2).stderr
-        assert "no restore in progress" in error
+        arguments = "cluster", "restore", directory, LOCATION
+        assert "running with other data" in run_command(*arguments, expected_status=2).stderr
+        arguments += (f"--snapshot={backup_count + 2}",)
+        assert "no restore in progress" in run_command(*arguments, expected_status=2).stderr
 
         # The restored cluster continues the same backup.
         run_command("cluster", "backup", directory, LOCATION)

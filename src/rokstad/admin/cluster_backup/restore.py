@@ -139,7 +139,10 @@ async def _read_links(repository: Repository, snapshot: Snapshot) -> dict[str, L
 async def _find_running_cluster(
     session: ClusterSession, snapshot: Snapshot
 ) -> Configuration | None:
-    """Return the configuration of the nodes if they have begun a later incarnation."""
+    """Return the configuration of the nodes if they have begun a later incarnation.
+
+    A snapshot of their own incarnation also continues a restore that has pending history.
+    """
     saved = snapshot.decode_configuration()
     try:
         configuration = await session.fetch_configuration(has_inventory=False)
@@ -148,10 +151,30 @@ async def _find_running_cluster(
     if configuration.incarnation > saved.incarnation:
         return configuration
     if any(hello.is_confirmed for hello in session.transport.list_peer_hellos().values()):
+        if configuration.incarnation == saved.incarnation and await _has_pending_history(session):
+            return configuration
         raise InvalidInputError(
             "the nodes are running with other data; a restore needs stopped nodes without a data/"
         )
     return None
+
+
+async def _has_pending_history(session: ClusterSession) -> bool:
+    configuration = await session.fetch_configuration()
+    replies = await gather_results(
+        _query_owner(session, configuration, link) for link in configuration.links
+    )
+    return any(end is not None for each in replies for end in each.values())
+
+
+async def _query_owner(
+    session: ClusterSession, configuration: Configuration, link: str
+) -> dict[str, int | None]:
+    """Return the end of the link's pending history by its owner's name, or {} without an owner."""
+    update = calls.RestoreUpdate(calls.create_link_view(configuration, link))
+    return await calls.UPDATE_RESTORE.gather_replies(
+        session.transport, configuration.placements[link].nodes, update, 10, is_sufficient=bool
+    )
 
 
 async def _pause_polling(start_time: float) -> None:
@@ -200,11 +223,7 @@ class _HistoryRestore:
             self._report.problems.append(f"link {link!r}, which has other sensors in the cluster")
             return
         view = calls.create_link_view(configuration, link)
-        members, transport = configuration.placements[link].nodes, self._nodes.session.transport
-        replies = await calls.UPDATE_RESTORE.gather_replies(
-            transport, members, calls.RestoreUpdate(view), 10, is_sufficient=bool
-        )
-        if not replies:
+        if not (replies := await _query_owner(self._nodes.session, configuration, link)):
             raise UnavailableError("it has no owner")
         owner, incomplete_end = next(iter(replies.items()))
         if incomplete_end is None:
