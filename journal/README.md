@@ -182,3 +182,4 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 430: [An independent check of incarnations, the register, the outbox and the edge](430-independent-check-of-incarnations.md)
 - 431: [An independent check of device streams, time, `/extremes` and the cluster backup](431-independent-check-of-devices-time-and-extremes.md)
 - 435: [Review of the changes to fault tests since `5d861fb`](435-review-of-fault-tests.md)
+- 436: [Review of the changes to fault tests since `3463b32`](436-review-of-changed-fault-tests.md)
