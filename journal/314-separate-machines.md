@@ -5,7 +5,7 @@
 2. The fleet needs about 50 cores with its simulated sensors, and round trips between sites. One machine has neither.
 
 ## Method
-`benchmarks.hosts`: 20 virtual machines with 2 AMD EPYC cores and 8 GiB, in sites of 7, 7 and 6. Round trips were 20, 40 and 50 ms between the sites, and 30 to 50 ms to the dams. Six further machines ran 100,000 sensors each, on 2,945 FSK links in all, with 102 consumers. Traffic went through tunnels, which took a tenth of a core per node. Speeds differ between such machines by up to twice. There is one run per commit, and the first three were ended early, so their readings were not all checked. A link is *stalled* while a sensor's newest reading is over 120 s old.
+`benchmarks.hosts`: 20 virtual machines with 2 AMD EPYC cores and 8 GiB, in sites of 7, 7 and 6. Round trips were 20, 40 and 50 ms between the sites, and 30 to 50 ms to the dams. Six further machines ran 100,000 sensors each, on 2,945 FSK links in all, with 102 consumers. Traffic went through tunnels, which took a tenth of a core per node. Speeds differ between such machines by up to twice. There is one run per commit, and the first four were ended early, so their readings were not all checked. A link is *stalled* while a sensor's newest reading is over 120 s old.
 
 ## Run 1, `81a025a`: the cold start sustains its own overload
 No fault was needed. Half of the nodes stayed at 100% CPU, 1,150 links stalled, and 431 still were after 12 minutes. Those links reported 34 to 60% loss on a radio with 5%.
@@ -38,3 +38,8 @@ The cold start drained, to 67 stalled links after 11 minutes; four nodes had sta
 | Eight links at a time fetched their two minutes, at seconds per answer. | 32 do. |
 
 We first took the limit on batches for the whole cause. But the blocks had all arrived while half of the links still waited, for one node.
+
+## Run 4, `926d7f0`: the returning nodes hold each other up
+The cold start stalled at most 47 links, and the largest age then settled at about 70 s. Without the first site, about 230 links stalled, and the largest age had reached 204 s when it returned. A node took 28 to 38 s to start. Recovery then stood at 4,227 of 5,109 replicas for four minutes, with 1,150 links stalled. The hour's sealing fell into the same minutes.
+
+A recovering replica asked every peer for its summary again and again, also the other returning ones, which had nothing new. Those answers queued before the survivors', so the survivors seemed silent, and the merges with them were aborted and begun again. Returning replicas now ask each other once, and the archive yields while its node is overloaded.
