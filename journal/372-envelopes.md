@@ -30,6 +30,18 @@ Each costs a round, which is 0.7% of two hours' bits and makes a full link late.
 | A storm reached 5 half-octaves | 3 of 10 storm links of the fleet | 8, unless the link has just begun to fall behind or has shaken |
 | A backlog's probes compared the present with a calm past | Up to 3,600 envelopes in one recovery of `storm` | The same |
 
+## A new owner
+The detector first lived only in the owner's memory, and the failover test covered only a round after an outage. The [independent check](431-independent-check-of-devices-time-and-extremes.md) then saw extremes after 303 s with a killed owner. A new owner learned the usual roughness from its first three blocks. If those shook, it saw neither the shaking nor its end.
+
+The owner now replicates the usual roughness (a byte per sensor), the indicators and the end of its last round. It writes when one of the last two changes, or when a sensor's roughness has moved by 3. An edge collector gets the same record. Learning from the predictor's history was the other option, but that is the newest history, which may shake too.
+
+Seconds from the end of shaking in `[500, 620)` until all 80 sensors are covered, in one run each:
+
+| Failover at | None | 300 | 440 | 480 | 505 | 530 | 555 | 580 | 610 | 625 | 640 | 650 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Before | 54 | 54 | 334 | 338 | 312 | 402 | 328 | 336 | 324 | 347 | 338 | 380 |
+| Replicated | 54 | 40 | 52 | 54 | 50 | 56 | 52 | 80 | 60 | 71 | 88 | 72 |
+
 ## Limits
 - Shaking that fades into the ordinary field has no detectable end. With an amplitude that fell to 0.15, one run started its round just before the nominal end, and its extremes took 143 s.
 - A sensor scans its whole range between the beacon and its cell. For 72 hours that is a megabyte of flash, which a microcontroller may not read in 50 ms. Extremes per sector would solve that.

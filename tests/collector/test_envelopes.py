@@ -96,3 +96,12 @@ def test_an_envelope_covers_one_installation():
     run.start_collector(Epoch(2, 1))
     envelopes = {each.stream_id: each for each in reversed(run.run_until(1300).envelopes)}
     assert (envelopes[1].end, envelopes[2].start) == (START + 800, START + 700)
+
+
+@pytest.mark.parametrize("failover_second", [440, 505, 580, 640])
+def test_a_new_owner_detects_the_end_of_shaking(failover_second):
+    values = create_values(80, 1000)
+    add_shaking(values, 500, 620)
+    run = LinkRun(values, radio=RadioSettings(80, packet_overhead_bytes=4))
+    run.run_until(failover_second).start_collector(Epoch(2, 1))
+    assert len(list_covered_addresses(run.run_until(620 + 90), 500, 620)) == 80

@@ -8,7 +8,9 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from statistics import median_high
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from rokstad.codec.quantizer import quantize_values, reconstruct_values
@@ -16,7 +18,7 @@ from rokstad.collector import events, tuning
 from rokstad.collector.coverage import UNBOUNDED
 from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.sensor_table import Presence, SensorRow, SensorTable
-from rokstad.collector.shaking import ShakingDetector
+from rokstad.collector.shaking import DetectorState, ShakingDetector
 from rokstad.protocol.envelopes import (
     ROUGHNESS_SECONDS,
     EnvelopeReport,
@@ -32,6 +34,8 @@ from rokstad.protocol.ranges import Range
 from rokstad.protocol.schedule import MAX_FRAME_SECONDS, Airtime
 from rokstad.protocol.validity import get_validity
 
+# The key of the `_PlannerState`.
+STATE_KEY = "collector/envelopes/1"
 # A cell has room for the longest of this many recent bodies, and for at least the first size. A
 # sensor whose envelope did not fit gets the second, in bytes.
 _SIZE_MEMORY, _MIN_BODY_BYTES, _MAX_BODY_BYTES = 48, 7, 32
@@ -41,6 +45,14 @@ _MAX_USUAL_BODY_BYTES = 15
 _SHAKING_PROBE_SECONDS = 2
 # This many sensors are asked for the seconds in which a single probe was rough.
 _CONFIRMATION_COUNT = 8
+
+
+class _PlannerState(NamedTuple):
+    """Lets a new owner see the end of shaking, and complete its predecessor's round."""
+
+    detector: DetectorState = DetectorState()
+    has_shaken: bool = False
+    round_end: int = -UNBOUNDED
 
 
 @dataclass(slots=True)
@@ -57,22 +69,28 @@ class _Order:
 
 
 class EnvelopePlanner:
-    """`covered_ends` has, by address, the end of the newest envelope that is stored."""
+    """`covered_ends` has, by address, the end of the newest envelope that is stored.
+
+    `saved` is the last result of an earlier planner's `save_if_changed`.
+    """
 
     def __init__(
         self, sensors: Sequence[SensorInfo], table: SensorTable, covered_ends: Mapping[int, int],
-        airtime: Airtime, block_length: int, second: int,
+        airtime: Airtime, block_length: int, second: int, saved: bytes | None,
     ) -> None:  # fmt: skip
-        self.detector = ShakingDetector(len(sensors))
+        state = msgspec.msgpack.decode(saved, type=_PlannerState) if saved else _PlannerState()
+        self._saved, self._round_end, self._review_second = state, state.round_end, second
+        self.detector = ShakingDetector(len(sensors), state.detector)
         self._sensors, self._table, self._block_length = sensors, table, block_length
         self._covered_ends = [covered_ends.get(each, -UNBOUNDED) for each in range(len(sensors))]
         self._orders: dict[int, _Order] = {}
         self._body_sizes = deque([_MIN_BODY_BYTES + 1], _SIZE_MEMORY)
-        self._probe_second, self._probe_count, self._was_shaking = second, 0, False
+        self._probe_second, self._probe_count = second, 0
+        self._was_shaking = state.detector.is_shaking
         cell_seconds = airtime.get_cell(HEADER_BYTES + _MIN_BODY_BYTES) / MICROSECONDS
         self._probe_interval = max(cell_seconds / tuning.SHAKING_PROBE_SHARE, ROUGHNESS_SECONDS)
         # Whether the link has not caught up since it last shook.
-        self.has_shaken = False
+        self.has_shaken = state.has_shaken
         # The least lag since the last round, or None until the first lag is known.
         self._least_lag: int | None = None
 
@@ -86,9 +104,11 @@ class EnvelopePlanner:
             return
         if self._least_lag is None:
             # An earlier collector's round is completed, and not repeated.
-            self._least_lag = max(round_end := median_high(self._covered_ends), frontier) - frontier
-            if round_end > frontier:
-                self._start_round(round_end - 2 * length)
+            # An edge collector's round shows only in its envelopes.
+            covered_end = median_high(self._covered_ends)
+            self._least_lag = max(covered_end, self._round_end, frontier) - frontier
+            if self._least_lag:
+                self._start_round(max(covered_end - 2 * length, self._round_end))
         self._least_lag = min(self._least_lag, lag)
         self.has_shaken = detector.is_shaking or (self.has_shaken and block_lag > 0)
         detector.is_disrupted = self.has_shaken or length // 4 < block_lag < length
@@ -106,6 +126,23 @@ class EnvelopePlanner:
             self._order_probes(1, second, list(detector.indicators))
         elif second - self._probe_second >= self._probe_interval:
             self._order_probes(1, second, range(len(self._sensors)))
+
+    def save_if_changed(self, second: int) -> bytes | None:
+        """Return the state to replicate, if a successor would act differently on the saved one."""
+        saved, detector = self._saved, self.detector
+        has_changed = (
+            self._round_end != saved.round_end
+            or self.has_shaken != saved.has_shaken
+            or detector.is_shaking != saved.detector.is_shaking
+            or (detector.is_shaking and detector.indicators != dict(saved.detector.indicators))
+        )
+        if not has_changed and second >= self._review_second:
+            self._review_second = second + self._block_length
+            has_changed = detector.has_departed_from(saved.detector)
+        if not has_changed:
+            return None
+        self._saved = _PlannerState(detector.get_state(), self.has_shaken, self._round_end)
+        return msgspec.msgpack.encode(self._saved)
 
     def order_envelope(self, address: int, required_end: int) -> None:
         """Ask one sensor, unless its seconds before `required_end` are known or in an envelope."""
@@ -184,6 +221,7 @@ class EnvelopePlanner:
         return extremes
 
     def _start_round(self, required_end: int) -> None:
+        self._round_end = required_end
         for address in range(len(self._sensors)):
             self.order_envelope(address, required_end)
 

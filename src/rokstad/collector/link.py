@@ -18,6 +18,7 @@ from rokstad.collector import events, risk
 from rokstad.collector.coverage import UNBOUNDED, Series, load_series
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.devices import DeviceTracker, load_streams
+from rokstad.collector.envelopes import STATE_KEY as ENVELOPES_KEY
 from rokstad.collector.envelopes import EnvelopePlanner
 from rokstad.collector.events import Refusal
 from rokstad.collector.identity import Suspicions
@@ -170,9 +171,11 @@ class LinkCollector:
         known_grants = None if self._follows_other_gateway else open_grants
         has_lease = second < known_grants.lease_end if known_grants else has_cells
         ends = {key: envelopes[-1].end for key, envelopes in summary.envelopes.items()}
+        saved_planner = summary.states.get(ENVELOPES_KEY)
         self._envelopes = EnvelopePlanner(
-            config.sensors, self._sensors, ends, self._airtime, length, second
-        )
+            config.sensors, self._sensors, ends, self._airtime, length, second,
+            saved_planner.value if saved_planner else None,
+        )  # fmt: skip
         self.scheduler = Scheduler(
             config, Session(epoch, 0, sensor_count, time_error), self._sensors, self._layout,
             self.rate_controller, self._envelopes,
@@ -514,6 +517,8 @@ class LinkCollector:
     def _save_state(self) -> None:
         if (saved_risk := self._risk.save_if_changed()) is not None:
             self._records.append(StateRecord(risk.STATE_KEY, self._get_revision(), saved_risk))
+        if (saved_planner := self._envelopes.save_if_changed(self.second)) is not None:
+            self._records.append(StateRecord(ENVELOPES_KEY, self._get_revision(), saved_planner))
         duplicates = tuple(self._others.list_addresses())
         for address in (*duplicates, *self._memory.duplicates):
             if address < len(self._series):

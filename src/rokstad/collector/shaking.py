@@ -3,6 +3,8 @@
 A unit of roughness is half an octave. Each sensor is compared with its own usual roughness.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from rokstad.arrays import FloatArray, IntArray, allocation_free_kernel
@@ -27,6 +29,16 @@ _ONSET_COUNT, _OBSERVATION_COUNT = 5, 16
 _INDICATOR_COUNT, _END_COUNT = 8, 3
 
 
+class DetectorState(NamedTuple):
+    """What a new owner inherits. Shaking blocks cannot teach it the usual roughness."""
+
+    # A byte per address: the rounded usual roughness, or 0 if that is unknown.
+    usual: bytes = b""
+    is_shaking: bool = False
+    indicators: tuple[tuple[int, float], ...] = ()
+    recent_start: int = 0
+
+
 @compiled_struct
 class ShakingDetector:
     """While it `is_shaking`, only recent observations of the `indicators` can end that."""
@@ -42,11 +54,28 @@ class ShakingDetector:
     # An observation that ends before this second is outdated. It is 0 before the first one.
     _recent_start: int
 
-    def __init__(self, sensor_count: int) -> None:
+    def __init__(self, sensor_count: int, state: DetectorState) -> None:
         # By address: the greatest excess during the last shaking.
-        self.indicators: dict[int, float] = {}
-        self._usual = np.full(sensor_count, _MIN_USUAL_ROUGHNESS)
-        self._block_counts, self._calm_count = np.zeros(sensor_count, np.int64), 0
+        self.indicators = {key: excess for key, excess in state.indicators if key < sensor_count}
+        self.is_shaking = state.is_shaking and bool(self.indicators)
+        usual = np.frombuffer(state.usual.ljust(sensor_count, b"\0"), np.uint8, sensor_count)
+        self._usual = np.maximum(usual.astype(np.float64), _MIN_USUAL_ROUGHNESS)
+        self._block_counts = _INITIAL_BLOCKS * (usual > 0).astype(np.int64)
+        self._calm_count, self._recent_start = 0, state.recent_start
+
+    def get_state(self) -> DetectorState:
+        """Return the state from which a new detector continues."""
+        usual = np.rint(self._usual) * (self._block_counts >= _INITIAL_BLOCKS)
+        indicators = tuple(self.indicators.items())
+        return DetectorState(
+            usual.astype(np.uint8).tobytes(), self.is_shaking, indicators, self._recent_start
+        )
+
+    def has_departed_from(self, state: DetectorState) -> bool:
+        """Return whether the usual roughness in `state` could misjudge a calm sensor."""
+        current = np.frombuffer(self.get_state().usual, np.uint8).astype(np.int64)
+        saved = np.frombuffer(state.usual.ljust(len(current), b"\0"), np.uint8, len(current))
+        return bool((np.abs(current - saved) >= _CALM_EXCESS).any())
 
     def has_reference(self, address: int) -> bool:
         """Return whether the sensor's usual roughness is known."""
