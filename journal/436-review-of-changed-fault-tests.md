@@ -36,7 +36,7 @@ I expected a regression with bursts too, since seed 1 is 29 s late. But 6 of 36 
 | `collector/test_scheduler.py`, long blocks | Rounds replaced double blocks. |
 | `processes/test_restore.py`, `alarms/test_branches.py`, `devices/test_clock_processes.py`, `node/test_served_link_time.py` | The xfails are fixed. The last has a successor in `node/test_slow_owner.py`. |
 | `node/test_watchdog.py` | A node that is cut off still sends an alarm, but only one, which the changelog states. |
-| `processes/test_cluster_backup.py`, `release/`, `benchmarks/fleet/` | Additions and renamed interfaces. LATE |
+| `processes/test_cluster_backup.py`, `release/`, `benchmarks/fleet/` | Additions and renamed interfaces. |
 
 ## Injected defects
 All nine are detected by their checker with seed 1. The compiled path calls `Decoder.verify_symbols` in Python, and leaves a packet with another version bit to the receiver, so both patches still act.

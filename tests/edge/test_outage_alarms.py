@@ -39,6 +39,9 @@ def test_in_virtual_time(tmp_path):
     reports = [(each["sensor_id"], each["is_drifting"]) for each in summary["drift_reports"]]
     assert reports == [("s3", True), ("s3", False)]
     events = pq.read_table(tmp_path / "alarms.parquet").to_pylist()
+    drift_events = [each for each in events if each["condition"] == "drift"]
+    assert [each["type"] for each in drift_events] == ["raised", "cleared"]
+    assert drift_events[1]["sampled_at"].timestamp() >= START + DRIFT_END
     raised = (each for each in events if each["type"] == "raised")
     check_raised_events(
         (each["sensor_id"], each["condition"], each["sampled_at"]) for each in raised

@@ -311,10 +311,13 @@ class DriftMonitor:
                 reference, residuals = self._measure_departure(group, each)
                 has_returned = reference.has_returned(residuals, second, each.magnitude)
                 if has_returned and not self._is_masked(group, each, reference):
-                    reviewed.append(replace(each, reference=None, end=second))
+                    seconds, means = group.read_means(reference, each.start)
+                    # With long blocks, the rows that show the return can be ahead of the group.
+                    end = max(second, int(seconds[-1] + group.short.row_seconds / 2))
+                    reviewed.append(replace(each, reference=None, end=end))
                     if not each.is_link_wide:
-                        renewed = reference.measure_levels(*group.read_means(reference, each.start))
-                        self._retained.retain_reference(each.address, renewed, second, second)
+                        renewed = reference.measure_levels(seconds, means)
+                        self._retained.retain_reference(each.address, renewed, end, end)
                 elif (magnitude := _compute_rms(residuals)) > _MAGNITUDE_RATIO * each.magnitude:
                     reviewed.append(replace(each, magnitude=magnitude))
                 else:
