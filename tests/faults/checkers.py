@@ -193,11 +193,14 @@ def check_notifications(history: History) -> Iterator[str]:
                         yield f"{event} arrived after {other}"
                     del log[sequence]
             log[event.sequence] = arrival_index
+    # An event that is found again can get its former sequence number, and so equal a repetition.
+    last_indices = {event: index for index, event in enumerate(events)}
     for link, log in logs.items():
         # The run can end while a critical event is ahead of earlier ones.
         end = max((each for each in log if not events[log[each]].is_critical), default=0)
         for sequence in range(end):
-            later = [each for index, each in rollbacks[link] if index > log.get(sequence, 0)]
+            last_index = last_indices[events[log[sequence]]] if sequence in log else 0
+            later = [each for index, each in rollbacks[link] if index > last_index]
             if sequence not in log or (later and min(later) < sequence < max(later)):
                 yield f"{link}: event {sequence} is missing before event {end}"
 

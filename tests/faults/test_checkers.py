@@ -229,6 +229,9 @@ def test_sequence_goes_back_only_over_revertible_events(
         ("a0 a1", {0}, False),
         ("a0 b1 b0", {1}, False),
         ("a0 b1 b0 c2", {0, 1}, False),
+        ("a0 b1 c2 d0 b1 e2 f3", {0, 1, 2}, True),
+        ("a0 b1 c2 d0 e2 f3", {0, 1, 2}, False),
+        ("a0 b1 c2 b1 d0 e2 f3", {0, 1, 2}, False),
     ],
 )
 def test_only_a_reverted_event_is_renumbered_and_leaves_no_gap(
