@@ -46,3 +46,22 @@ All nine are detected by their checker with seed 1. The compiled path calls `Dec
 `early-replica-change`, which 435 left open, was detected in its one run here.
 
 The upgrade trial from `5d861fb` passes all 43 checks, since `51b9588e` reports `refused_short_tags` from the start.
+
+## A notification that is found again under its former number
+A second model, which wrote none of the changes above, reviewed `1aa7ef0d`. Seed 20282 had failed with `large: event 536 is missing before event 1349`.
+
+**The checker was wrong.** The stored log chunks have that id twice with the number 536 (entry 540, after four silent entries): in the reverted branch, and 54 s later in its successor. The webhook had received all 3,582 ids that are in the chunks and not silent.
+
+**The first repair was weaker.** It took every repetition for an event that was found again, so a late one from the reverted branch hid a loss. Its three tests also passed with the old checker, since all their events belonged to one alarm. The checker now tells the two apart by `recorded_at`, and treats an event that is found again like any new one.
+
+The table counts the reported histories among 20,000 random ones, each with one rollback, 5 to 12 events before it, and an alarm for each event. The last two rows omit one event of a history that the old checker accepts.
+
+| Histories | Count | Old | `1aa7ef0d` | Now |
+|---|---|---|---|---|
+| Correct, with many events found again | 20,000 | 8,526 | 0 | 0 |
+| One event is lost | 10,023 | 8,214 | 8,207 | 9,663 |
+| The same, and the reverted event with its number is repeated | 10,023 | 8,214 | 4,204 | 9,663 |
+
+In those rows, the checker reports every history that the old one did. `wait_for_notifications` separately requires that every logged id arrives. The history of seed 20282 has no `recorded_at`, and passes with the times from the stored chunks. No fault run has used the new field yet. A merge copies an event with its `recorded_at`, so a copy that gets its former number can still be reported wrongly, as before.
+
+The diffs of the repairs above and of `oversized-beacon` were read, and none weakens a check beyond what is stated there. The repaired tests in `cluster/`, `series/`, `collector/` and `devices/` give 87 passes and 6 expected failures. The defect and the fleet were not run again.

@@ -53,6 +53,7 @@ def list_notifications(webhook: WebhookServer) -> list[Notification]:
             event["alarm"]["condition"],
             event["alarm"]["id"],
             event["alarm"]["severity"] == "critical",
+            event["recorded_at"],
         )
         for event in webhook.get_events()
     ]

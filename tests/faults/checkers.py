@@ -161,7 +161,8 @@ def check_notifications(history: History) -> Iterator[str]:
 
     Only a revertible event can lose its sequence number to another, or precede a lower one of its
     alarm. An owner that finds a reverted event again repeats its id, under any sequence number
-    that a new event could have. No id is in the log twice.
+    that a new event could have. If that is its former number, only `recorded_at` distinguishes it
+    from a repeated delivery. No id is in the log twice.
     """
     revertible, events = history.revertible_notifications, history.notifications
     first_indices: dict[str, int] = {}
@@ -173,10 +174,11 @@ def check_notifications(history: History) -> Iterator[str]:
     rollbacks: dict[str, list[tuple[int, int]]] = defaultdict(list)
     for index, event in enumerate(events):
         log, first_index = logs[event.link], first_indices.setdefault(event.event_id, index)
-        first, arrival_index = events[first_index], arrival_indices.setdefault(event, index)
+        first, key = events[first_index], event._replace(recorded_at=None)
         if first_index in revertible:
-            first = first._replace(sequence=event.sequence, alarm_id=event.alarm_id)
-        if event != first:
+            first, key = first._replace(sequence=event.sequence, alarm_id=event.alarm_id), event
+        arrival_index = arrival_indices.setdefault(key, index)
+        if event != first._replace(recorded_at=event.recorded_at):
             yield f"{event} has the id of {events[first_index]}"
         elif event.sequence is not None and (arrival_index == index or event.sequence not in log):
             if event.sequence in log:
@@ -193,14 +195,11 @@ def check_notifications(history: History) -> Iterator[str]:
                         yield f"{event} arrived after {other}"
                     del log[sequence]
             log[event.sequence] = arrival_index
-    # An event that is found again can get its former sequence number, and so equal a repetition.
-    last_indices = {event: index for index, event in enumerate(events)}
     for link, log in logs.items():
         # The run can end while a critical event is ahead of earlier ones.
         end = max((each for each in log if not events[log[each]].is_critical), default=0)
         for sequence in range(end):
-            last_index = last_indices[events[log[sequence]]] if sequence in log else 0
-            later = [each for index, each in rollbacks[link] if index > last_index]
+            later = [each for index, each in rollbacks[link] if index > log.get(sequence, 0)]
             if sequence not in log or (later and min(later) < sequence < max(later)):
                 yield f"{link}: event {sequence} is missing before event {end}"
 

@@ -224,6 +224,7 @@ class Notification(NamedTuple):
     condition: str = "high"
     alarm_id: str = ""
     is_critical: bool = False
+    recorded_at: str | None = None
 
 
 @dataclass

@@ -244,6 +244,29 @@ def test_only_a_reverted_event_is_renumbered_and_leaves_no_gap(
 
 
 @pytest.mark.parametrize(
+    ("events", "revertible_indices", "is_valid"),
+    [
+        ("a0 b1 c2 d0 b1' e2 f3", {0, 1, 2}, True),
+        ("a0 b1 c2 d0 b1' b1 b1' e2 f3", {0, 1, 2}, True),
+        ("a0 b1 c2 d0 b1 e2 f3", {0, 1, 2}, False),
+        ("a0 b1 c2 d0 b1' e2 f3", {0, 2}, False),
+        ("a0 b1 c2 a0' e2 f3", {0, 1, 2}, False),
+        ("a0 b1 a0' c2", set(), True),
+    ],
+)
+def test_late_repetition_is_not_an_event_that_is_found_again(
+    history, events, revertible_indices, is_valid
+):
+    """Each id has its own alarm. A prime after the sequence number is a later `recorded_at`."""
+    history.notifications = [
+        Notification("link", int(each[1]), each[0], alarm_id=each[0], recorded_at=each[2:])
+        for each in events.split()
+    ]
+    history.revertible_notifications = revertible_indices
+    assert list(find_violations(history)) == ([] if is_valid else ["notifications"])
+
+
+@pytest.mark.parametrize(
     ("sequences", "is_valid"),
     [
         ([0, 1, 2, 3, 2, 0, 1, 3, 4], True),
