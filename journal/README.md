@@ -27,6 +27,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 304: [Ten years of history](304-ten-years.md)
 - 305: [Review of the design at `5d861fb`](305-design-review.md)
 - 313: [Where the time goes, after digests, batches and rounds](313-where-the-time-goes.md)
+- 314: [600,000 sensors on separate machines](314-separate-machines.md)
+- 315: [Where the time goes, after compiled blocks and device streams](315-where-the-time-goes-after-compilation.md)
 
 ## Coding and prediction
 
@@ -80,6 +82,11 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 222: [Two gateways, and a restarted one](222-two-gateways.md)
 - 310: [The stored block's key](310-stored-block-key.md)
 - 410: [Seals, excluded readings and revisions](410-sealed-register.md)
+- 411: [Branches: one stored key for a line of streams](411-branches.md)
+- 420: [Device streams on the radio](420-device-streams.md)
+- 421: [Acknowledgements with a watermark](421-admission-watermark.md)
+- 423: [Bounding the time of a sample](423-uncertain-time.md)
+- 424: [Link time without a majority](424-link-time-without-a-majority.md)
 
 ## The edge collector
 
@@ -100,7 +107,12 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 242: [A round waits for a busy worker's batch](242-rounds-follow-batches.md)
 - 350: [Comparing replicas by digests](350-digests-by-period.md)
 - 351: [Repeating only what was lost](351-probes.md)
+- 352: [Repair moves sealed files](352-repair-by-files.md)
+- 353: [One backup for the cluster](353-cluster-backup.md)
 - 380: [One frame and one fsync for all links](380-batched-writes.md)
+- 381: [Compiling a block's path](381-compiled-blocks.md)
+- 385: [The CPU time of a node's own process](385-node-cpu.md)
+- 386: [Streams and short queries at a third of their cost](386-streams-and-queries.md)
 
 ## Configuration, placement and keys
 
@@ -136,6 +148,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 231: [Blank pages, and dialogs during a failover](231-dashboard-failover.md)
 - 390: [Tiers above five minutes](390-rollup-tiers.md)
 - 391: [Large queries beside small ones](391-large-queries.md)
+- 392: [Stored envelopes, and `/extremes`](392-extremes.md)
 
 ## Alarms, drift and notifications
 
@@ -157,6 +170,10 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 331: [A site's loss is one alarm](331-site-loss-is-one-alarm.md)
 - 332: [A limit that changes during a backlog](332-limit-change-in-a-backlog.md)
 - 333: [The MQTT feed of slow sensors](333-mqtt-slow-sensors.md)
+- 334: [Alarms and drift in batches](334-alarms-and-drift-in-batches.md)
+- 335: [Alarms from envelopes](335-alarms-from-envelopes.md)
+- 336: [Ten years of alarm state](336-aged-alarm-state.md)
+- 337: [Deriving occurrences: not built](337-derived-occurrences.md)
 
 ## Import, scenarios and planning
 
