@@ -33,13 +33,27 @@ def assert_no_zone_has_a_majority(configuration: Configuration) -> None:
 
 
 @pytest.mark.parametrize(
-    ("node_count", "set_count"), [(5, 1), (6, 6), (20, 4), (21, 21), (22, 22), (40, 8)]
+    ("node_count", "set_count"), [(5, 1), (6, 6), (20, 8), (21, 21), (22, 22), (40, 16)]
 )
 def test_initial_placement_is_balanced_over_nodes_and_zones(node_count, set_count):
     configuration = build_configuration(node_count)
     assert len({replicas.members for replicas in configuration.placements.values()}) <= set_count
     assert_balanced(configuration, node_count, 1.15)
     assert_no_zone_has_a_majority(configuration)
+
+
+@pytest.mark.parametrize("node_count", [10, 15, 20, 21, 40])
+@pytest.mark.parametrize("zone_index", range(3))
+def test_ownership_can_move_between_all_survivors_of_a_zone(node_count, zone_index):
+    configuration = build_configuration(node_count)
+    nodes = configuration.nodes
+    lost_zone = sorted({node.zone for node in nodes.values()})[zone_index]
+    survivors = {name for name in nodes if nodes[name].zone != lost_zone}
+    sets = {frozenset(survivors) & set(each.members) for each in configuration.placements.values()}
+    connected = {min(survivors)}
+    for _ in sets:
+        connected = connected.union(*(each for each in sets if each & connected))
+    assert connected == survivors
 
 
 def test_doubling_the_nodes_changes_one_member_and_one_voter_at_a_time():
@@ -92,10 +106,14 @@ def test_owner_leaves_a_moving_replica_set_last():
     history = converge_placement(
         node_changes.add_nodes(before, build_nodes(range(5, 10))), (), owners
     )
-    steps = {
-        each for step in history for each in step.placements.values() if each.leaving == "node-00"
+    last_sets = {
+        link: set(replicas.next_members)
+        for step in history
+        for link, replicas in step.placements.items()
+        if replicas.leaving == "node-00"
     }
-    assert steps and all(before.voters.isdisjoint(each.owner_candidates) for each in steps)
+    assert last_sets
+    assert all(set(history[-1].placements[link].members) == last_sets[link] for link in last_sets)
 
 
 @pytest.mark.parametrize("dead_nodes", [(), ("node-01",)])

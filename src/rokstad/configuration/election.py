@@ -16,7 +16,7 @@ def elect_owners(
     owners: Mapping[str, str],
     live_nodes: Collection[str],
 ) -> dict[str, str]:
-    """Keep each valid owner, and give each other link to its least loaded live replica."""
+    """Keep each valid owner, and give each other link to its least loaded replica that stays."""
     elected = {
         link: owners[link]
         for link, replicas in configuration.placements.items()
@@ -26,13 +26,14 @@ def elect_owners(
     for group in groups:
         for link in (link for link in group.links if link not in elected):
             group_owners = set(map(elected.get, group.links))
+            target = configuration.placement_targets.get(link, ())
             candidates = [
-                (node not in group_owners, loads[node], node)
+                (node not in target, node not in group_owners, loads[node], node)
                 for node in configuration.placements[link].owner_candidates
                 if node in live_nodes
             ]
             if candidates:
-                elected[link] = min(candidates)[2]
+                elected[link] = min(candidates)[-1]
                 loads[elected[link]] += len(configuration.links[link])
     return elected
 

@@ -1,13 +1,14 @@
 """Which nodes store which links. journal/032-placement.md compares the alternatives.
 
 Links are spread over a few copysets, so that few combinations of failures take a majority from any
-link. Losing a node moves only that node's replicas, and adding one only those that it gets. The
-limit per zone precedes the balance of the load.
+link. The copysets overlap, so that ownership can move from a slow node to any other. Losing a node
+moves only that node's replicas, and adding one only those that it gets. The limit per zone precedes
+the balance of the load.
 """
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import cycle
 from typing import NamedTuple
 
@@ -46,16 +47,26 @@ def place_new_links(configuration: Configuration) -> Configuration:
     """Give a replica set to each link that has none."""
     placements = dict(configuration.placements)
     copysets = _list_copysets(configuration, configuration.placement_nodes)
-    loads: Counter[str] = Counter()
+    loads, set_loads = Counter[str](), Counter[Members]()
+
+    def add_link(link: str, members: Members) -> None:
+        _add_load(loads, members, len(configuration.links[link]))
+        set_loads[members] += len(configuration.links[link])
+
+    def rank_copyset(members: Members) -> tuple[int, int]:
+        """The loads of the nodes alone can be balanced without using the sets that overlap."""
+        node_loads = [loads[node] for node in members]
+        return sum(node_loads) + set_loads[members], max(node_loads)
+
     for link in placements:
-        _add_load(loads, _get_target(configuration, link), len(configuration.links[link]))
+        add_link(link, _get_target(configuration, link))
     for group in group_links(configuration.links):
         placed = [_get_target(configuration, link) for link in group.links if link in placements]
-        members = min(placed or copysets, key=lambda copyset: _get_load(loads, copyset))
+        members = min(placed or copysets, key=rank_copyset)
         for link in group.links:
             if link not in placements:
                 placements[link] = ReplicaSet(members)
-                _add_load(loads, members, len(configuration.links[link]))
+                add_link(link, members)
     return replace(configuration, placements=placements)
 
 
@@ -147,11 +158,6 @@ def _add_load(loads: Counter[str], nodes: Iterable[str], sensor_count: int) -> N
         loads[node] += sensor_count
 
 
-def _get_load(loads: Counter[str], nodes: Members) -> tuple[int, int]:
-    node_loads = [loads[node] for node in nodes]
-    return sum(node_loads), max(node_loads)
-
-
 def _list_copysets(configuration: Configuration, names: Sequence[str]) -> list[Members]:
     """Return few copysets that keep the limit per zone, and use the nodes as evenly as it allows.
 
@@ -174,11 +180,35 @@ def _list_copysets(configuration: Configuration, names: Sequence[str]) -> list[M
     )
     slots = sorted(zone for _, zone in offers[: set_count * replica_count])
     nodes = {zone: cycle([node.name for node in members if node.zone == zone]) for zone in sizes}
-    copysets = (
+    copysets = [
         tuple(sorted(next(nodes[zone]) for zone in slots[index::set_count]))
         for index in range(set_count)
-    )
+    ]
+    if len(slots) == len(names):
+        copysets += _cross_copysets(copysets, {node.name: node.zone for node in members})
     return list(dict.fromkeys(copysets))
+
+
+def _cross_copysets(copysets: Sequence[Members], zones: Mapping[str, str]) -> list[Members]:
+    """Partition the nodes of disjoint `copysets` again, into sets that overlap those the least.
+
+    A link can change its owner only within its set, so one partition alone confines the load of a
+    lost zone or a slow node to the rest of that set. Each new set has the zones of an old one.
+    """
+    unused = {name: index for index, members in enumerate(copysets) for name in members}
+    crossed = []
+    for members in copysets:
+        chosen, overlaps = [], Counter[int]()
+        for zone in map(zones.__getitem__, members):
+            sizes = Counter(unused.values())
+            name = min(
+                (name for name in unused if zones[name] == zone),
+                key=lambda name: (overlaps[unused[name]], -sizes[unused[name]]),
+            )
+            overlaps[unused.pop(name)] += 1
+            chosen.append(name)
+        crossed.append(tuple(sorted(chosen)))
+    return crossed
 
 
 def _plan_growth(
