@@ -70,7 +70,7 @@ def test_opaque_ids_survive_a_round_trip(tmp_path):
         ("sensor_id,dam,kind\n", "expected one column 'link', got 0"),
         ("sensor_id,dam,link,kind,x,X\n", "expected one column 'x', got 2"),
         (HEADER + "a,d,l,k\n\na,d,l,k\n", "line 4: sensor_id 'a' is also on line 2"),
-        (HEADER + "a,d, ,k\n", "line 2: link must not be blank"),
+        (HEADER + "a,d,no-radio:d,k\n", "line 2: link must not begin with"),
         (INSTRUMENT_HEADER + "a,d,l,k,0\n", "error_bound must be in .* got 0.0"),
         (INSTRUMENT_HEADER + "a,d,l,k,,0.5\n", "interval_seconds must be a whole number"),
         (INSTRUMENT_HEADER + "a,d,l,k,,0\n", "interval_seconds must be in"),

@@ -36,6 +36,7 @@ from rokstad.node.administrator_calls import RESOLVE_END, EndRequest
 from rokstad.node.control.removal import NOTIFY_REMOVAL, PROBE_TIMEOUT_SECONDS, is_node_stopped
 from rokstad.node.key_service import KEY_STATUS, KeyStatus
 from rokstad.node.retention import PREVIEW_RETENTION, RetentionPreview
+from rokstad.protocol.inventory import has_radio
 from rokstad.protocol.link import MASTER_KEY_BYTES
 
 _POLL_SECONDS = 0.5
@@ -274,7 +275,10 @@ class Administrator:
     def add_sensors(self, command: AddSensors, *, is_forced: bool = False) -> Configuration:
         """Execute `command`. A new link gets the newest radio key, which every node must have."""
         configuration = self.fetch_configuration()
-        has_new_link = any(sensor.link not in configuration.links for sensor in command.sensors)
+        has_new_link = any(
+            has_radio(sensor) and sensor.link not in configuration.links
+            for sensor in command.sensors
+        )
         # The command needs only the subdirectory admin, from which no key can be rotated.
         if has_new_link and (self._directory.path / SENSOR_DIRECTORY).exists():
             used_index = max(configuration.radio_key_indices.values(), default=0)

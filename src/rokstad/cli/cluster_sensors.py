@@ -17,7 +17,7 @@ from rokstad.cli.options import AttributeOption, ReasonOption, SensorsArgument, 
 from rokstad.configuration.register import Author, SensorFields
 from rokstad.delivery.times import format_time, parse_time
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, ChangeAction, SensorInfo
+from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS, ChangeAction, SensorInfo, has_radio
 
 if TYPE_CHECKING:
     from rokstad.configuration.model import Configuration
@@ -75,6 +75,8 @@ def read_checked_inventory(path: Path) -> list[SensorInfo]:
     sensors = read_inventory(path)
     for warning in describe_similar_names(sensors):
         typer.echo(f"warning: {path}: {warning}", err=True)
+    if names := [each.sensor_id for each in sensors if not has_radio(each)]:
+        typer.echo(f"{len(names):,} sensor(s) have no link, and so no radio, such as {names[0]!r}.")
     return sensors
 
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from rokstad.cli.options import ClusterOption
 from rokstad.cli.output import format_cell
 from rokstad.errors import InvalidInputError
+from rokstad.protocol.inventory import is_radio_link
 
 if TYPE_CHECKING:
     from rokstad.protocol.link import RadioBudget
@@ -101,8 +102,8 @@ def provision_link(
     )
     radio_key = read_radio_key(cluster / SENSOR_DIRECTORY)
     configuration = run_until_signal(fetch_configuration())
-    if link not in configuration.links:
-        raise InvalidInputError(f"--link: the cluster has no link {link!r}")
+    if link not in configuration.links or not is_radio_link(link):
+        raise InvalidInputError(f"--link: the cluster has no link {link!r} with a radio")
     config = configuration.build_link_config(link, radio_key, budget)
     sensor_ids = write_device_files(config, output, includes_former=former_devices)
     for path, device in ((output / GATEWAY_FILE, link), *sensor_ids.items()):
@@ -129,8 +130,9 @@ def _provision_edge(
     if dam is not None:
         with Administrator(cluster) as administrator:
             inventory = administrator.fetch_configuration().links
-        if not (links := [link for link, sensors in inventory.items() if sensors[0].dam == dam]):
-            raise InvalidInputError(f"--dam: the cluster has no dam {dam!r}")
+        links = [link for link in filter(is_radio_link, inventory) if inventory[link][0].dam == dam]
+        if not links:
+            raise InvalidInputError(f"--dam: the cluster has no dam {dam!r} with a radio link")
     name = (dam or links[0]) if name is None else name
     configuration = register_edge(cluster, name, links, output, create_author(""), api_hosts)
     path = write_edge_file(configuration, name, radio_key, output)

@@ -11,7 +11,7 @@ from rokstad.configuration.model import Configuration
 from rokstad.configuration.register import Author
 from rokstad.configuration.sensor_changes import rotate_link_key
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import MAX_NAME_LENGTH, validate_text
+from rokstad.protocol.inventory import MAX_NAME_LENGTH, is_radio_link, validate_text
 
 EDGES_KEY = "edges/1"
 # The log is part of the configuration, which every change sends to every node.
@@ -84,8 +84,8 @@ class ProvisionEdge(Command, frozen=True):
     def _validate_links(self, configuration: Configuration, register: EdgeRegister) -> None:
         names = register.index_links()
         for link in self.links:
-            if link not in configuration.links:
-                raise InvalidInputError(f"the cluster has no link {link[:80]!r}")
+            if link not in configuration.links or not is_radio_link(link):
+                raise InvalidInputError(f"the cluster has no link {link[:80]!r} with a radio")
             if names.get(link, self.name) != self.name:
                 raise InvalidInputError(f"link {link!r} has the edge collector {names[link]!r}")
         if len(dams := _list_dams(configuration, self.links)) != 1:

@@ -20,7 +20,9 @@ from rokstad.protocol.inventory import (
     SensorInfo,
     assign_addresses,
     group_by_link,
+    has_radio,
     is_new_instrument,
+    is_radio_link,
 )
 from rokstad.protocol.seconds import MAX_SECOND, format_time
 from rokstad.protocol.spellings import validate_spellings
@@ -63,6 +65,8 @@ def add_sensors(
         chain = installations[sensor.sensor_id]
         if chain and chain[-1].valid_until is None:
             raise InvalidInputError(f"sensor_id {sensor.sensor_id!r} is already installed")
+        if not has_radio(sensor):
+            sensor = replace(sensor, link="")
         sensor = _begin_installation(sensor, chain[-1] if chain else None, installation_id)
         added.append(log_change(sensor, "added", author))
     return _append_installations(configuration, added, radio_key_index)
@@ -205,7 +209,8 @@ def reinstall_sensors(
     added, ended = [], _end_installations(configuration, sensor_ids, second)
     for old in ended:
         new = fields.apply_to(old) if fields else old
-        _validate_link(configuration, new.link)
+        if new.link != old.link:
+            validate_radio_link(configuration, new.link)
         new = _begin_installation(new, old, installation_id)
         added.append(log_change(new, action, author, compare_fields(old, new)))
     return _append_installations(update_installations(configuration, ended), added)
@@ -326,7 +331,7 @@ def rotate_link_key(
     configuration: Configuration, link: str, radio_key_index: int = 0
 ) -> Configuration:
     """Replace the beacon key and all sensor keys of a link."""
-    _validate_link(configuration, link)
+    validate_radio_link(configuration, link)
     versions = configuration.link_key_versions
     return replace(
         configuration,
@@ -370,14 +375,25 @@ def get_time_order(sensor: SensorInfo) -> tuple[int, int]:
     )
 
 
-def _validate_link(configuration: Configuration, link: str) -> None:
+def validate_radio_link(configuration: Configuration, link: str) -> None:
+    """Raise `InvalidInputError` unless `link` is in the inventory and has a gateway."""
     if link not in configuration.links:
         raise InvalidInputError(f"link {link!r} is not in the inventory")
+    if not is_radio_link(link):
+        raise InvalidInputError(f"link {link!r} has no radio, and so no devices or keys")
 
 
 def _begin_installation(
     sensor: SensorInfo, predecessor: SensorInfo | None, installation_id: int
 ) -> SensorInfo:
+    if predecessor and not has_radio(sensor):
+        # A sensor's entries are on its first link, and precede its radio readings.
+        if has_radio(predecessor):
+            raise InvalidInputError(
+                f"sensor {sensor.sensor_id!r} has had a radio, so its link must not be empty; "
+                "give its later entries another sensor_id"
+            )
+        sensor = replace(sensor, link=predecessor.link)
     sensor = replace(
         sensor, valid_from=None, valid_until=None, installation_id=installation_id,
         is_abandoned=False, is_start_unsealed=False, is_end_unsealed=False, scheduled_start=None,

@@ -17,7 +17,7 @@ from rokstad.delivery.messages import LatestReport, NodeReport, SensorReport
 from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_to_datetime
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import SensorInfo, is_in_service
+from rokstad.protocol.inventory import SensorInfo, get_radio_link, is_in_service, is_radio_link
 from rokstad.protocol.sensor_columns import count_in_service
 from rokstad.protocol.validity import find_invalid_values
 from rokstad.series.register import get_installed_range, has_start
@@ -50,7 +50,7 @@ def build_sensor_list(
         view = views.SensorView(
             sensor.sensor_id,
             sensor.dam,
-            sensor.link,
+            get_radio_link(sensor),
             sensor.kind,
             sensor.position,
             sensor.unit,
@@ -336,6 +336,8 @@ def _build_link_view(
 
 def _classify_link(view: views.LinkView, sensor_count: int, max_age: int) -> views.LinkState:
     """Return the most serious state that applies to an available link."""
+    if not is_radio_link(view.link):
+        return "normal"
     health, is_idle = view.health, (view.gateway_idle_seconds or 0) > _GATEWAY_TIMEOUT_SECONDS
     if health is None or view.time is None or is_idle:
         return "gateway_offline"

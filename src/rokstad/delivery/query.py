@@ -32,7 +32,7 @@ from rokstad.delivery.selection import Catalog, SelectedDevice
 from rokstad.delivery.snapshots import ResultChangedError, Snapshot, encode_snapshot
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.series.register import get_installed_range, get_revision
 from rokstad.storage.aggregation import estimate_row_count
@@ -315,7 +315,7 @@ def _join_extents(
         )
         position = MIN_SECOND
         for index, (sensor, start, end) in enumerate(bounds):
-            if index < newest:
+            if index < newest and has_radio(sensor):
                 end = max(end, get_installed_range(sensor)[1])
             joined.append((max(start, position), end))
             position = max(position, end)

@@ -21,9 +21,11 @@ from rokstad.formats.number_text import NumberParser
 from rokstad.protocol.inventory import (
     INVENTORY_COLUMNS,
     MAX_LINK_ADDRESSES,
+    NO_RADIO_PREFIX,
     REQUIRED_FIELDS,
     SensorInfo,
     assign_addresses,
+    get_radio_link,
     validate_sensor,
 )
 from rokstad.protocol.spellings import normalize_spelling
@@ -99,7 +101,7 @@ def write_inventory(path: Path, sensors: Iterable[SensorInfo]) -> None:
         writer.writeheader()
         for sensor in sensors:
             row = {name: getattr(sensor, name) for name in INVENTORY_COLUMNS if name not in _AXES}
-            row.update(zip(_AXES, sensor.position or (), strict=False))
+            row.update(zip(_AXES, sensor.position or (), strict=False), link=get_radio_link(sensor))
             writer.writerow(dict(sensor.attributes) | row)
 
 
@@ -183,6 +185,11 @@ def _parse_sensor(fields: dict[str, str], numbers: NumberParser) -> SensorInfo:
             raise ValueError(
                 f"{name} is the ditto mark {fields[name]!r}; replace it with the value"
             )
+    if fields["link"].startswith(NO_RADIO_PREFIX):
+        raise ValueError(
+            f"link must not begin with {NO_RADIO_PREFIX!r}, got {fields['link'][:60]!r}; "
+            "leave it empty for a sensor without a radio"
+        )
     x, y, z = (_parse_coordinate(axis, fields[axis].strip(), numbers) for axis in _AXES)
     error_bound, interval, valid_min, valid_max = (
         _parse_optional_number(name, fields[name].strip(), numbers) for name in _INSTRUMENT_COLUMNS
@@ -192,7 +199,7 @@ def _parse_sensor(fields: dict[str, str], numbers: NumberParser) -> SensorInfo:
     sensor = SensorInfo(
         sensor_id=fields["sensor_id"],
         dam=fields["dam"].strip(),
-        link=fields["link"],
+        link=fields["link"] if fields["link"].strip() else "",
         kind=fields["kind"].strip(),
         position=None if math.isnan(x + y + z) else (x, y, z),
         unit=fields["unit"].strip(),
@@ -230,7 +237,7 @@ def _validate_links(path: Path, sensors: list[SensorInfo]) -> None:
         actual = "more" if sensors else "0"
         raise InvalidInputError(f"{path}: expected 1 to {MAX_SENSORS} sensors, got {actual}")
     spellings: dict[str, str] = {}
-    for link, sensor_count in Counter(sensor.link for sensor in sensors).items():
+    for link, sensor_count in Counter(each.link for each in sensors if each.link).items():
         if sensor_count > MAX_LINK_ADDRESSES:
             raise InvalidInputError(
                 f"{path}: link {link!r} has {sensor_count} sensors; "

@@ -15,7 +15,7 @@ from rokstad.arrays import FloatArray
 from rokstad.errors import DECODE_ERRORS, InvalidInputError
 from rokstad.formats.inventory_file import read_inventory, write_inventory
 from rokstad.formats.readings_file import ReadingsFile, write_readings
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.link import MAX_BYTES_PER_SECOND, RadioBudget
 from rokstad.protocol.radio_limits import validate_budget
 
@@ -127,7 +127,9 @@ def load_scenario(path: Path) -> Scenario:
     if path.is_dir():
         path /= "scenario.toml"
     settings = read_settings(path)
-    sensors = read_inventory(path.parent / settings.sensors)
+    # One file can describe both the field and the cluster, which also has sensors without a radio.
+    if not (sensors := list(filter(has_radio, read_inventory(path.parent / settings.sensors)))):
+        raise InvalidInputError(f"{path.parent / settings.sensors}: no sensor has a link")
     _validate_events(path, settings, sensors)
     sensor_ids = [sensor.sensor_id for sensor in sensors]
     readings = ReadingsFile(path.parent / settings.readings, sensor_ids)

@@ -13,7 +13,7 @@ from rokstad.codec.packing import unpack_symbols
 from rokstad.prediction.anchors import Anchors
 from rokstad.prediction.group import Group
 from rokstad.prediction.readings import Readings, get_open_seconds, get_recent_seconds
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_radio_link
 from rokstad.protocol.records import Block
 from rokstad.protocol.schedule import BlockGrid, get_block_length
 from rokstad.protocol.sensor_columns import pack_sensors
@@ -39,9 +39,9 @@ _IDLE_LOOKUPS = 4
 def plan_neighbourhoods(links: Mapping[str, Sequence[SensorInfo]]) -> list[tuple[str, ...]]:
     """Partition the links into sets of one dam. The smallest links pick their nearest first."""
     dams: dict[str, list[str]] = defaultdict(list)
-    for link in sorted(links):
+    for link in filter(is_radio_link, sorted(links)):
         dams[links[link][0].dam].append(link)
-    neighbourhoods = []
+    neighbourhoods: list[tuple[str, ...]] = [(n,) for n in sorted(links) if not is_radio_link(n)]
     for remaining in dams.values():
         centroids = {link: pack_sensors(links[link]).compute_centroid() for link in remaining}
         while remaining:

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import count
 from typing import Literal
 
 import msgspec
@@ -15,6 +16,12 @@ from rokstad.protocol.ranges import Range
 MAX_LINK_ADDRESSES = 4096
 # The longest sampling interval: one day.
 MAX_INTERVAL_SECONDS = 86_400
+# The same for a sensor without a radio, which may be read once a year.
+MAX_ENTRY_INTERVAL_SECONDS = 366 * 86_400
+# With a dam, the name of a link without a gateway. It holds that dam's sensors without a radio.
+NO_RADIO_PREFIX = "no-radio:"
+# Such a link takes new sensors up to this number of addresses. The rest are for their successors.
+_NO_RADIO_LINK_SENSORS = 1024
 # The limit of a text field or an attribute name, in characters.
 MAX_NAME_LENGTH = 256
 # The limit of a description or an attribute value, in characters.
@@ -23,7 +30,7 @@ MAX_DESCRIPTION_LENGTH = 4096
 MAX_ATTRIBUTE_COUNT = 100
 # The name of the time column of wide tables, which no sensor may have as its id.
 TIMESTAMP_COLUMN = "timestamp"
-# The text fields that must not be blank.
+# The columns that `sensors.csv` must have. Only `link` can be empty.
 REQUIRED_FIELDS = ("sensor_id", "dam", "link", "kind")
 # The columns of `sensors.csv` that are not attributes.
 INVENTORY_COLUMNS = (
@@ -76,6 +83,18 @@ class Correction(msgspec.Struct, frozen=True, array_like=True, gc=False):
     end: int
 
 
+class Formula(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """A sensor's definition from `start` until its next one.
+
+    A constant is a number, or the id of the sensor that has it as an attribute.
+    """
+
+    expression: str
+    start: int | None = None
+    constants: tuple[tuple[str, float | str], ...] = ()
+    max_age: int | None = None
+
+
 class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One installation of a sensor on a link.
 
@@ -120,6 +139,23 @@ class SensorInfo(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     sources: tuple[tuple[int, int], ...] = ()
     corrections: tuple[Correction, ...] = ()
     changes: tuple[Change, ...] = ()
+    # Sorted by their start.
+    formulas: tuple[Formula, ...] = ()
+
+
+def is_radio_link(link: str) -> bool:
+    """Return whether `link` has a gateway. `assign_addresses` replaces an empty name."""
+    return bool(link) and not link.startswith(NO_RADIO_PREFIX)
+
+
+def has_radio(sensor: SensorInfo) -> bool:
+    """Return whether a device supplies the readings of an installation."""
+    return is_radio_link(sensor.link)
+
+
+def get_radio_link(sensor: SensorInfo) -> str:
+    """Return the `link` that users see, which is empty for a sensor without a radio."""
+    return sensor.link if has_radio(sensor) else ""
 
 
 def is_collectable(sensor: SensorInfo) -> bool:
@@ -142,7 +178,8 @@ def is_new_instrument(sensor: SensorInfo) -> bool:
 def validate_sensor(sensor: SensorInfo) -> None:
     """Raise `InvalidInputError` if a field of `sensor` is blank, reserved or out of range."""
     for name in REQUIRED_FIELDS:
-        validate_text(name, getattr(sensor, name), MAX_NAME_LENGTH, is_required=True)
+        if name != "link" or has_radio(sensor):
+            validate_text(name, getattr(sensor, name), MAX_NAME_LENGTH, is_required=True)
     validate_text("unit", sensor.unit, MAX_NAME_LENGTH)
     validate_text("description", sensor.description, MAX_DESCRIPTION_LENGTH)
     if sensor.sensor_id == TIMESTAMP_COLUMN:
@@ -173,10 +210,10 @@ def _validate_numbers(sensor: SensorInfo) -> None:
             f"error_bound must be in [{MIN_ERROR_BOUND:g}, {MAX_ERROR_BOUND:g}], "
             f"got {sensor.error_bound}"
         )
-    if not 1 <= sensor.interval_seconds <= MAX_INTERVAL_SECONDS:
+    max_interval = MAX_INTERVAL_SECONDS if has_radio(sensor) else MAX_ENTRY_INTERVAL_SECONDS
+    if not 1 <= sensor.interval_seconds <= max_interval:
         raise InvalidInputError(
-            f"interval_seconds must be in [1, {MAX_INTERVAL_SECONDS}], "
-            f"got {sensor.interval_seconds}"
+            f"interval_seconds must be in [1, {max_interval}], got {sensor.interval_seconds}"
         )
     minimum, maximum = sensor.valid_min, sensor.valid_max
     for name, limit in (("valid_min", minimum), ("valid_max", maximum)):
@@ -192,15 +229,22 @@ def assign_addresses(
     """Return `added`, in the same order, with the next free addresses of their links.
 
     Sensors of one kind get consecutive addresses, which the slot schedule spreads evenly in time.
+    An empty `link` becomes the first link of the dam that has no gateway and is not full.
     """
     next_addresses: dict[str, int] = defaultdict(int)
     for sensor in existing:
         next_addresses[sensor.link] = max(next_addresses[sensor.link], sensor.address + 1)
     addressed = list(added)
     for index, sensor in sorted(enumerate(added), key=lambda item: item[1].kind):
-        addressed[index] = msgspec.structs.replace(sensor, address=next_addresses[sensor.link])
-        next_addresses[sensor.link] += 1
+        link = sensor.link or _find_no_radio_link(sensor.dam, next_addresses)
+        addressed[index] = msgspec.structs.replace(sensor, link=link, address=next_addresses[link])
+        next_addresses[link] += 1
     return addressed
+
+
+def _find_no_radio_link(dam: str, address_counts: dict[str, int]) -> str:
+    links = (NO_RADIO_PREFIX + dam + (f":{number}" if number > 1 else "") for number in count(1))
+    return next(link for link in links if address_counts.get(link, 0) < _NO_RADIO_LINK_SENSORS)
 
 
 def group_by_link(sensors: Iterable[SensorInfo]) -> dict[str, tuple[SensorInfo, ...]]:

@@ -13,7 +13,7 @@ from functools import cached_property
 import msgspec
 
 from rokstad.errors import UnavailableError
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
 from rokstad.protocol.records import Envelope, LinkSummary, NewestReading, TimeErrorRange
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
@@ -225,6 +225,8 @@ class StoredSeries:
         report. A device with no reading since `silent_before` is not expected to report it, and one
         second stands for the unknown prefix. The extent is empty if its end is not after its start.
         """
+        if not has_radio(self.sensor):
+            return self.start, MIN_SECOND
         first, last = self.get_start(), self.get_stored_end()
         if first is None:
             first, known_start = self.estimate_start(), self._find_known_start()
@@ -250,7 +252,7 @@ class StoredSeries:
         is_complete = has_ended(self.sensor, now) or self.sensor.is_abandoned
         start = self.clamp_to_start(start)
         end = min(end, self.end if is_complete else self.get_stored_end())
-        if start >= end:
+        if start >= end or not has_radio(self.sensor):
             return []
         plan = self.plan_span(start, end)
         gaps = [GapReport(plan.address, *gap, is_lost=False) for gap in plan.undecoded]

@@ -22,7 +22,7 @@ from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.errors import UnavailableError
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
-from rokstad.protocol.inventory import is_in_service
+from rokstad.protocol.inventory import is_in_service, is_radio_link
 from rokstad.protocol.ranges import Range
 from rokstad.series.stored import GapReport, StoredSeries
 from rokstad.storage.summary import get_horizon
@@ -201,7 +201,9 @@ class GatherHandlers:
             epoch=owned.epoch.number,
             is_recovered=owned.has_read_quorum,
             status=owned.collector.get_status() if owned.collector else None,
-            gateway_idle_seconds=served.estimate_gateway_idle_seconds(),
+            gateway_idle_seconds=served.estimate_gateway_idle_seconds()
+            if is_radio_link(owned.link)
+            else None,
             age=_measure_delay(owned, due_seconds[min(due_seconds)], now) if due_seconds else None,
             drifting_count=len(addresses.intersection(drift.drifting_since)) if drift else None,
             paths=summarize_paths(owned.sensors, statuses, addresses, now) if statuses else None,

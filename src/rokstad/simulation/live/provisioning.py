@@ -7,6 +7,7 @@ from rokstad.configuration.model import Configuration
 from rokstad.context.settings import SENSOR_DIRECTORY, read_radio_key
 from rokstad.errors import InvalidInputError
 from rokstad.formats.scenario import Scenario
+from rokstad.protocol.inventory import is_radio_link
 from rokstad.protocol.link import LinkConfig
 
 
@@ -18,7 +19,7 @@ def build_link_configs(
     scenario_links = {
         link: None
         for link, sensors in configuration.links.items()
-        if any(sensor.sensor_id in scenario_ids for sensor in sensors)
+        if is_radio_link(link) and any(sensor.sensor_id in scenario_ids for sensor in sensors)
     }
     for link in links:
         if link not in scenario_links:

@@ -1,0 +1,72 @@
+"""Sensors without a radio, from the inventory file to a running cluster."""
+
+import pytest
+
+from rokstad.configuration.placement import group_links
+from rokstad.errors import InvalidInputError
+from rokstad.formats.inventory_file import read_inventory, write_inventory
+from rokstad.protocol.inventory import group_by_link
+from tests.support.cluster import run_command, start_cluster
+
+HEADER = "sensor_id,dam,link,kind,interval_seconds\n"
+
+
+def write_sensors(path, rows):
+    path.write_text(HEADER + "".join(f"{row}\n" for row in rows))
+    return path
+
+
+def test_empty_links_become_bounded_links_of_their_dams(tmp_path):
+    rows = [f"m{index},A,,weir," for index in range(5000)] + ["b,B, ,weir,604800", "r,A,L,strain,"]
+    sensors = read_inventory(write_sensors(tmp_path / "sensors.csv", rows))
+    links = group_by_link(sensors)
+    assert {link: len(members) for link, members in links.items()} == {
+        "no-radio:A": 1024,
+        **{f"no-radio:A:{number}": 1024 for number in (2, 3, 4)},
+        "no-radio:A:5": 904,
+        "no-radio:B": 1,
+        "L": 1,
+    }
+    write_inventory(tmp_path / "copy.csv", sensors)
+    assert read_inventory(tmp_path / "copy.csv") == sensors
+
+
+def test_link_without_a_radio_shares_no_side_information(tmp_path):
+    sensors = read_inventory(write_sensors(tmp_path / "sensors.csv", ["m,A,,weir,", "r,A,L,weir,"]))
+    assert {group.links for group in group_links(group_by_link(sensors))} == {
+        ("L",),
+        ("no-radio:A",),
+    }
+
+
+def test_only_a_sensor_without_a_radio_has_an_interval_above_one_day(tmp_path):
+    with pytest.raises(InvalidInputError, match=r"interval_seconds must be in \[1, 86400\]"):
+        read_inventory(write_sensors(tmp_path / "sensors.csv", ["r,A,L,weir,604800"]))
+
+
+def test_cluster_of_sensors_without_a_radio_is_healthy_and_can_change(tmp_path):
+    def run_cluster_command(name, *arguments, expected_status=0):
+        arguments = "cluster", name, cluster.directory, *arguments
+        return run_command(*arguments, expected_status=expected_status).stderr
+
+    sensors = read_inventory(write_sensors(tmp_path / "first.csv", ["m1,A,,weir,604800"]))
+    with start_cluster(tmp_path / "cluster", sensors) as cluster, cluster.create_client() as client:
+        added = write_sensors(tmp_path / "added.csv", ["m2,A,,weir,", "m3,B,,weir,", "r,A,L,weir,"])
+        run_cluster_command("add-sensors", "--sensors", added)
+        cluster.wait_until(lambda: [each.is_available for each in client.get_links()] == [True] * 3)
+        assert {each.link: (each.state, each.sensor_count) for each in client.get_links()} == {
+            "L": ("gateway_offline", 1),
+            "no-radio:A": ("normal", 2),
+            "no-radio:B": ("normal", 1),
+        }
+        assert client.get_sensors()["link"].to_pylist() == ["L", "", "", ""]
+        run_command("status", "--cluster", cluster.directory)
+
+        run_cluster_command("replace-sensors", "m1")
+        run_cluster_command("retire-sensors", "m3")
+        run_cluster_command("move-sensors", "m2", "--link", "L")
+        error = run_cluster_command("move-sensors", "r", "--link", "no-radio:A", expected_status=2)
+        assert "has no radio" in error
+        assert client.read_readings().num_rows == 0
+        assert client.get_gaps(sensor=["m1", "m3"]).num_rows == 0
+        assert client.get_latest()["value"].null_count == 4
