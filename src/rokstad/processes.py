@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import ctypes
 import signal
 import subprocess
@@ -89,10 +90,10 @@ def run_until_signal(coroutine: Coroutine[object, object, _Result]) -> _Result:
 
     async def run_task() -> _Result:
         task = asyncio.create_task(coroutine)
+        # A second signal must not abort the cleanup.
+        cancel_once = functools.cache(task.cancel)
         for signal_number in _STOP_SIGNALS:
-            asyncio.get_running_loop().add_signal_handler(
-                signal_number, lambda: task.cancelling() or task.cancel()
-            )
+            asyncio.get_running_loop().add_signal_handler(signal_number, cancel_once)
         return await task
 
     try:

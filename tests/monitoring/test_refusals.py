@@ -296,7 +296,11 @@ def test_backlog_beyond_the_queue_waits_in_the_log_and_delays_no_critical_alarm(
     assert sorted(each["sequence"] for each in webhook.get_events()[1:]) == list(range(42))
 
 
-def test_full_queue_drops_the_oldest_refused_alarm_and_counts_it(webhook, small_log):
+# Without a poll interval, confirmations arrive while the wait for room times out.
+@pytest.mark.parametrize("poll_seconds", [0.02, 0])
+def test_full_queue_drops_the_oldest_refused_alarm_and_counts_it(
+    webhook, small_log, monkeypatch, poll_seconds
+):
     async def send_alarms():
         async with notify_channel(link := AlarmedLink(0), webhook.channel):
             link.raise_alarms(WARNING_VALUE, 20)
@@ -305,6 +309,7 @@ def test_full_queue_drops_the_oldest_refused_alarm_and_counts_it(webhook, small_
             await wait_until(link.is_notified)
             return link.log.dropped_notification_count
 
+    monkeypatch.setattr("rokstad.notifications.notifier._POLL_SECONDS", poll_seconds)
     webhook.get_status = lambda body: 422 if re.search(rb'"s1?[02468]"', body) else 200
     dropped_count = asyncio.run(send_alarms())
     assert 0 < dropped_count == 20 - len(list_arrivals(webhook)) <= 3

@@ -149,8 +149,10 @@ class _Feed:
         # reminder.
         self._refusals: dict[tuple[str, bool], str] = {}
         self.new_refusal = ""
-        self._tasks = [group.create_task(self._queue_events())]
-        self._tasks[0].add_done_callback(lambda _: self.close())
+        # Only the group's end cancels this task. An expiring timeout cancels the others too.
+        self._sentinel: asyncio.Task[object] = group.create_task(asyncio.Event().wait())
+        self._sentinel.add_done_callback(lambda _: self.close())
+        self._tasks = [self._sentinel, group.create_task(self._queue_events())]
         if self._channel.reminder_seconds and not destination[1]:
             has_alarms = any(source.get_open_alarms())
             self._tasks.append(group.create_task(self._queue_reminders(is_overdue=has_alarms)))
@@ -297,7 +299,7 @@ class _Feed:
 
     def _handle_effect(self, event: AlarmEvent, effect: Effect, reply: Reply) -> None:
         alarm_id = event.alarm.id
-        if self._is_closed or self._tasks[0].cancelling():
+        if self._is_closed or self._sentinel.cancelling():
             return
         if effect in (Effect.CONFIRMED, Effect.DROPPED):
             self._refusals.pop((alarm_id, event.type == "reminder"), None)
