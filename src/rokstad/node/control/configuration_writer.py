@@ -19,6 +19,7 @@ from rokstad.configuration.incarnations import Recovery
 from rokstad.configuration.lineage import advance_generation
 from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Configuration
+from rokstad.configuration.node_commands import RemoveNode
 from rokstad.configuration.paxos import (
     TRANSFER_TIMEOUT_SECONDS,
     commit_change,
@@ -35,6 +36,7 @@ from rokstad.node.control.recovery import RecoveryService
 from rokstad.node.etcd.client import EtcdClient
 from rokstad.node.etcd.keys import LOCK_KEY, VERSION_KEY
 from rokstad.node.etcd.lock import hold_lock
+from rokstad.node.etcd.process import get_peer_url
 
 # Every change sends the whole configuration to every node.
 MAX_CONFIGURATION_BYTES = 4 << 20
@@ -143,6 +145,8 @@ class ConfigurationWriter:
     async def _answer_request(self, request: CommandRequest) -> Configuration:
         if request.recovery:
             await self._force_recovery(request, request.recovery)
+        if isinstance(request.command, RemoveNode):
+            await self._remove_etcd_member(request.command.name)
         committed = await self.update_configuration(request)
         outcome = request.find_outcome(committed)
         if outcome is None:
@@ -150,6 +154,14 @@ class ConfigurationWriter:
         if outcome.refusal is not None:
             raise InvalidInputError(outcome.refusal)
         return replace(committed, links={})
+
+    async def _remove_etcd_member(self, name: str) -> None:
+        """A removed node exits at once, so the quorum must no longer depend on its member."""
+        node = self._replica.copy.configuration.nodes.get(name)
+        if node and not node.has_etcd:
+            for member in await self._etcd.list_members():
+                if get_peer_url(node) in member.peer_urls:
+                    await self._etcd.remove_member(member.member_id)
 
     async def _force_recovery(self, request: CommandRequest, recovery: Recovery) -> None:
         """Force a recovery unless `request` is refused, since a refusal must change nothing."""

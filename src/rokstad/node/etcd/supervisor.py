@@ -217,11 +217,11 @@ class EtcdSupervisor:
             # Waiting for a silent node at every check would delay the detection of a stall.
             is_stalled = stall.failed_check_count > 0 and not self._bootstrap_token
             statuses = await self._collect_statuses(is_quorum_sufficient=is_stalled)
-            # A member that left the configuration runs until the coordinator has removed it.
-            is_successful = self._is_member and (
-                self._cluster_id is not None or not self._is_majority(len(statuses))
-            )
-            is_possible = self._can_form_quorum(statuses) or not self._process.has_voter_data
+            # A member that left the configuration counts toward the quorum until it is removed.
+            is_successful, is_possible = self._cluster_id is not None, True
+            if self._is_member:
+                is_successful |= not self._is_majority(len(statuses))
+                is_possible = self._can_form_quorum(statuses) or not self._process.has_voter_data
             if stall.record_check(
                 is_successful=is_successful, is_quorum_possible=is_possible, now=time.monotonic()
             ):
