@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-import functools
 import ctypes
+import functools
 import signal
 import subprocess
 import sys
