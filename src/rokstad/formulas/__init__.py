@@ -1,0 +1,1 @@
+"""Formulas that define a sensor from others: their syntax, dates, values and error bounds."""
