@@ -15,6 +15,7 @@ from rokstad.node.retention import PREVIEW_RETENTION, RetentionPreview, preview_
 from rokstad.node.store_identities import find_highest_address
 from rokstad.node.tier_copies import TierCopier
 from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.ownership.events import OwnedLink
 from rokstad.processes import run_concurrently
 from rokstad.series.stored import StoredSeries
 from rokstad.storage.archiver import Archiver
@@ -30,6 +31,9 @@ _PASS_INTERVAL_SECONDS = 5.0
 # this long for each link, up to the maximum.
 _IDLE_SECONDS_PER_LINK = 0.4
 _MAX_IDLE_SECONDS = 30.0
+# The search for a link's obsolete envelopes is followed by a pause of this many times its CPU time.
+# Late links have the most, and their number is bounded, so it need not keep up.
+_ENVELOPE_PAUSE_FACTOR = 200
 
 _logger = structlog.get_logger()
 
@@ -39,7 +43,7 @@ class MaintenanceService:
 
     def __init__(self, context: NodeContext, data_plane: DataPlaneService) -> None:
         self.archiver = Archiver(context.store)
-        self.archiver.is_node_overloaded = data_plane.is_overloaded
+        self.archiver.is_node_busy = data_plane.is_busy
         self._context = context
         self._data_plane = data_plane
         self._tier_copier = TierCopier(context, data_plane)
@@ -52,7 +56,9 @@ class MaintenanceService:
         # Leaving the executor waits for the pass in progress, so the store can then be closed.
         with ThreadPoolExecutor(1, thread_name_prefix="archiver") as executor:
             try:
-                await run_concurrently(self._run_archiver(executor), self._supervise_store())
+                await run_concurrently(
+                    self._run_archiver(executor), self._supervise_store(), self._remove_envelopes()
+                )
             finally:
                 self.archiver.stop()
 
@@ -130,22 +136,22 @@ class MaintenanceService:
             await asyncio.sleep(_PASS_INTERVAL_SECONDS)
             for link in list(self._data_plane.owned_links):
                 await self._advance_horizon(link)
-                await self._remove_envelopes(link)
         raise self._context.store.log.database.fatal_error
 
-    async def _remove_envelopes(self, link: str) -> None:
-        owned = self._data_plane.owned_links.get(link)
-        if not (owned and owned.has_read_quorum and owned.summary.envelopes):
-            return
-        needed = [
-            envelope
-            for sensor in owned.sensors
-            if sensor.address in owned.summary.envelopes
-            for envelope in list_needed_envelopes(StoredSeries(sensor, owned.summary))
-        ]
-        if value := plan_obsolescence(owned.summary, needed):
-            with suppress(UnavailableError):
-                await self._data_plane.write_state(link, OBSOLETE_ENVELOPES_KEY, value)
+    async def _remove_envelopes(self) -> None:
+        while True:
+            await asyncio.sleep(_PASS_INTERVAL_SECONDS)
+            for owned in list(self._data_plane.owned_links.values()):
+                if owned.has_read_quorum and owned.summary.envelopes:
+                    start_seconds = time.thread_time()
+                    value = _plan_envelope_removal(owned)
+                    delay = _ENVELOPE_PAUSE_FACTOR * (time.thread_time() - start_seconds)
+                    if value:
+                        with suppress(UnavailableError):
+                            await self._data_plane.write_state(
+                                owned.link, OBSOLETE_ENVELOPES_KEY, value
+                            )
+                    await asyncio.sleep(delay)
 
     async def _advance_horizon(self, link: str) -> None:
         retention_days = self._context.configuration.retention_days
@@ -163,3 +169,13 @@ class MaintenanceService:
             _logger.warning("expiry_delayed", link=link, error=str(error))
         else:
             _logger.info("readings_expired", link=link, horizon=horizon)
+
+
+def _plan_envelope_removal(owned: OwnedLink) -> bytes | None:
+    needed = [
+        envelope
+        for sensor in owned.sensors
+        if sensor.address in owned.summary.envelopes
+        for envelope in list_needed_envelopes(StoredSeries(sensor, owned.summary))
+    ]
+    return plan_obsolescence(owned.summary, needed)

@@ -100,9 +100,9 @@ class DataPlane:
         """Let the next `apply_configuration` compare the locked links with the store again."""
         self._locked_links = set()
 
-    def is_overloaded(self) -> bool:
-        """Return whether ticks are late for their beacons. Any thread may call this."""
-        return self._shedder.is_overloaded
+    def is_busy(self) -> bool:
+        """Return whether background work should yield to the ticks. Any thread may call this."""
+        return self._shedder.is_busy
 
     def accept_link(self, link: str) -> bool:
         """Return whether this node takes `link` from an overloaded owner."""

@@ -67,7 +67,7 @@ class DataPlaneService:
         context.health_checks["load"] = self.load.check_load
         self._plane = DataPlane(runtime, context.configuration, context.radio_key)
         self.get_replica_state = self._plane.get_replica_state
-        self.is_overloaded = self._plane.is_overloaded
+        self.is_busy = self._plane.is_busy
         self.describe_repair = self._plane.describe_repair
         self.counters = runtime.counters
         self.drained_seconds = runtime.drained_seconds

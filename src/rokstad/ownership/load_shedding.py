@@ -14,6 +14,9 @@ from collections.abc import Mapping
 _MAX_DELAY_SECONDS = 0.7
 # It has spare time if none has waited this long for that many seconds.
 _SPARE_DELAY_SECONDS, _MIN_SPARE_SECONDS = 0.5, 5.0
+# It is busy for as long after a wait of this length. All ticks of a second arrive at once, so the
+# longest wait is about the share of the time that they take.
+_BUSY_DELAY_SECONDS = 0.4
 # One step counts as at most this long, since a pause of the process is no overload.
 _MAX_STEP_SECONDS = 5.0
 # It offers links after this much more slow than normal time.
@@ -29,14 +32,14 @@ class LoadShedder:
     def __init__(self, name: str, rng: random.Random) -> None:
         self._name, self._rng = name, rng
         self._links: set[str] = set()
-        self._step_time, self._slow_time = math.inf, -math.inf
+        self._step_time, self._slow_time, self._busy_time = math.inf, -math.inf, -math.inf
         self._slow_seconds = 0.0
         self._spare_seconds = 0.0
 
     @property
-    def is_overloaded(self) -> bool:
-        """Whether it has been slow for longer than one stall would explain."""
-        return self._slow_seconds > _MAX_STEP_SECONDS
+    def is_busy(self) -> bool:
+        """Whether further work could make ticks late."""
+        return self._step_time - self._busy_time < _MIN_SPARE_SECONDS
 
     def set_owners(self, owners: Mapping[str, str]) -> None:
         """Follow an election. The training of a new link's predictor is no lasting overload."""
@@ -59,6 +62,7 @@ class LoadShedder:
         step_seconds = min(step_seconds, _MAX_STEP_SECONDS)
         is_spare = delay_seconds <= _SPARE_DELAY_SECONDS
         self._spare_seconds = self._spare_seconds + step_seconds if is_spare else 0.0
+        self._busy_time = now if delay_seconds > _BUSY_DELAY_SECONDS else self._busy_time
         self._slow_time = now if delay_seconds > _MAX_DELAY_SECONDS else self._slow_time
         change = step_seconds if now - self._slow_time < 1 else -step_seconds
         self._slow_seconds = max(self._slow_seconds + change, 0.0)

@@ -52,8 +52,9 @@ from rokstad.storage.tier_set import MAX_PERIOD_SECONDS
 _MAX_METADATA_BYTES = 1 << 20
 # A tier set usually has a fiftieth of the size of its sources.
 _MIN_SEGMENT_BYTES_PER_TIER_BYTE = 10
-# On an overloaded node, a step is followed by a pause of this many times its CPU time.
-_OVERLOAD_PAUSE_FACTOR = 9
+# On a busy node, a step is followed by a pause of this many times its CPU time. The hourly work
+# for 150,000 sensors takes 4% of a core.
+_BUSY_PAUSE_FACTOR = 9
 
 _logger = structlog.get_logger()
 
@@ -71,7 +72,7 @@ class Archiver:
         self.failure_count = 0
         # By link: repair is copying segments before this second, which would outdate its tiers.
         self.incomplete_ends: Mapping[str, int] = {}
-        self.is_node_overloaded: Callable[[], bool] = lambda: False
+        self.is_node_busy: Callable[[], bool] = lambda: False
         self._store = store
         self._directory = store.directory
         self._stop_event = threading.Event()
@@ -141,7 +142,10 @@ class Archiver:
         has_sealed = False
         for (hour, last_row_id), seen_at in first_seen.items():
             if policy.is_seal_due(
-                hour, newest_second=newest_second, idle_seconds=abs(now - seen_at)
+                hour,
+                newest_second=newest_second,
+                idle_seconds=abs(now - seen_at),
+                is_node_busy=self.is_node_busy(),
             ):
                 if not self._seal_hour(catalog, link, hour, sensors, now):
                     return
@@ -267,8 +271,8 @@ class Archiver:
         except StorageError as error:
             self.failure_count += 1
             _logger.warning("maintenance_failed", link=link, error=str(error))
-        if self.is_node_overloaded():
-            self._stop_event.wait(_OVERLOAD_PAUSE_FACTOR * (time.thread_time() - start_seconds))
+        if self.is_node_busy():
+            self._stop_event.wait(_BUSY_PAUSE_FACTOR * (time.thread_time() - start_seconds))
 
 
 def read_unsealed_blocks(store: Store, link: str, hour: int) -> tuple[BlockTable, Coverage]:

@@ -36,6 +36,7 @@ _SCHEMA = "CREATE TABLE log (id INTEGER PRIMARY KEY, data BLOB)"
 # So each statement handles many rows in one step.
 _ROWS_PER_STATEMENT = 400
 _MAX_WAL_BYTES = 4 << 20
+_PREFETCH_BYTES = 1 << 20
 _WRITER_PRAGMAS = (
     "journal_mode = WAL",
     # In WAL mode, NORMAL does not sync a commit.
@@ -237,6 +238,10 @@ def _prepare_files(path: Path) -> None:
         file.seek(_WRITE_VERSION_OFFSET)
         if (write_version := int.from_bytes(file.read(1))) > _WAL_WRITE_VERSION:
             raise CorruptDatabaseError(f"{path}: invalid {write_version=}")
+        # SQLite's check would read single pages in the order of its tree, at a tenth of the speed.
+        with suppress(OSError):
+            while file.read(_PREFETCH_BYTES):
+                pass
 
 
 def _connect(name: str, *, is_uri: bool = False) -> sqlite3.Connection:

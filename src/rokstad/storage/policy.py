@@ -37,10 +37,16 @@ class Compaction(NamedTuple):
     sources: list[Segment]
 
 
-def is_seal_due(hour: int, *, newest_second: int, idle_seconds: float) -> bool:
-    """Return whether to seal an hour that has had no write for `idle_seconds`."""
-    is_closed = newest_second >= hour + HOUR_SECONDS + _SEAL_LAG_SECONDS
-    return idle_seconds >= (_CLOSED_HOUR_IDLE_SECONDS if is_closed else _OPEN_HOUR_IDLE_SECONDS)
+def is_seal_due(
+    hour: int, *, newest_second: int, idle_seconds: float, is_node_busy: bool = False
+) -> bool:
+    """Return whether to seal an hour that has had no write for `idle_seconds`.
+
+    A busy node seals no open hour: its link may be idle only because it is late.
+    """
+    if newest_second >= hour + HOUR_SECONDS + _SEAL_LAG_SECONDS:
+        return idle_seconds >= _CLOSED_HOUR_IDLE_SECONDS
+    return idle_seconds >= _OPEN_HOUR_IDLE_SECONDS and not is_node_busy
 
 
 def plan_compaction(
