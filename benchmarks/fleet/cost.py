@@ -1,6 +1,7 @@
 """Measure readings/s per collector core, with the field running as fast as the nodes allow.
 
 Counts the user and system time of every node and etcd member while they serve one full stream.
+All links stop at the end of the warm-up, so that each version is measured on the same readings.
 Run from the repository root: python -m benchmarks.fleet.cost
 """
 
@@ -8,7 +9,6 @@ import os
 import sys
 import time
 from functools import partial
-from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -23,20 +23,51 @@ from benchmarks.fleet.deployment import (
 from benchmarks.fleet.monitor import ProcessMonitor, run_periodically
 from benchmarks.fleet.profiler import enable_sampler, finish_profile, start_profile
 from benchmarks.fleet.report import print_figures
+from benchmarks.fleet.saturating_field import SECONDS_VARIABLE, map_seconds
 
-_SATURATED_FRACTION = 0.7
+# Links finish a period at different times, so the nodes are not saturated toward its end.
+_SATURATED_FRACTION = 0.5
+_POLL_SECONDS = 0.05
 
 
-def count_decoded_readings(deployment: Deployment) -> int:
-    links = deployment.client.get_links()
-    return sum(link.health.counters.get("readings", 0) for link in links if link.health)
+def run_period(
+    deployment: Deployment, processes: ProcessMonitor, seconds: np.ndarray, end: int
+) -> dict[str, float]:
+    """Let the links run until their second `end`, and return the figures of that period.
+
+    The costs are of all its readings. The other figures are of its saturated part.
+    """
+    sensor_counts = [len(indices) for _, indices in sorted(deployment.workload.links.items())]
+    processes.sample_processes()
+    progress, seconds[0] = [(time.time(), seconds[1:] @ sensor_counts)], end
+    while seconds[1:].min() < end:
+        deployment.cluster.check_processes()
+        time.sleep(_POLL_SECONDS)
+        progress.append((time.time(), seconds[1:] @ sensor_counts))
+    processes.sample_processes()
+    times, counts = np.transpose(progress)
+    usage = processes.summarize_usage(times[0], end_time := time.time())
+    scale = 1e6 * (end_time - times[0]) / (counts[-1] - counts[0])
+    total, workers, etcd = (
+        scale * usage[f"{name}_cores"] for name in ("collector", "worker", "etcd")
+    )
+    saturated_count = _SATURATED_FRACTION * (counts[-1] - counts[0])
+    saturated_end = np.interp(counts[0] + saturated_count, counts, times)
+    return {
+        "readings_per_core_second": round(1e6 / total),
+        "node_us": total - workers - etcd,
+        "worker_us": workers,
+        "etcd_us": etcd,
+        "readings_per_second": round(saturated_count / (saturated_end - times[0])),
+        **processes.summarize_usage(times[0], saturated_end),
+    }
 
 
 def measure_cost(
     deployment: Deployment, worker_count: int, warm_up: int, profile_directory: Path | None
 ) -> None:
-    workload = deployment.workload
-    warm_up_count = warm_up * len(workload.sensor_ids)
+    workload, path = deployment.workload, deployment.directory / "seconds.bin"
+    seconds, os.environ[SECONDS_VARIABLE] = map_seconds(path, len(workload.links), "w+"), str(path)
     consumer = partial(follow_stream, completion_timeout_seconds=np.inf)
     with start_consumers(deployment, [[consumer]]) as pending:
         field = deployment.start_field(
@@ -45,42 +76,28 @@ def measure_cost(
             module="benchmarks.fleet.saturating_field",
         )
         processes = ProcessMonitor(deployment, field.pid)
+        # The first tick waits for the field's start, and starts the workers.
+        run_period(deployment, processes, seconds, 1)
         with run_periodically(processes.sample_processes, 0.5):
+            print_figures("warm-up", run_period(deployment, processes, seconds, warm_up))
             if profile_directory:
-                while count_decoded_readings(deployment) < warm_up_count:
-                    time.sleep(2)
                 start_profile(deployment.cluster)
-            [[result]] = pending.get()
-    profile = profile_directory and finish_profile(deployment.cluster, profile_directory)
+            steady = run_period(deployment, processes, seconds, workload.duration)
+            print_figures("steady", steady)
+        profile = profile_directory and finish_profile(deployment.cluster, profile_directory)
+        seconds[0] = np.iinfo(seconds.dtype).max
+        [[result]] = pending.get()
     print_figures("delivered", result.counts)
     is_acknowledged = deployment.finish_field(field)
     deployment.cluster.check_processes()
-    times, counts = np.transpose(result.progress[1:])
-    # Links finish at different times, so the nodes are not saturated toward the end.
-    saturated_count = warm_up_count + _SATURATED_FRACTION * (workload.reading_count - warm_up_count)
-    for title, first_count, last_count in (
-        ("whole run", 0, workload.reading_count),
-        ("warm-up", 0, warm_up_count),
-        ("steady", warm_up_count, saturated_count),
-    ):
-        start, end = np.interp([first_count, last_count], counts, times)
-        usage = processes.summarize_usage(start, end)
-        rate = (last_count - first_count) / (end - start)
-        print_figures(title, {"seconds": end - start, "readings_per_second": round(rate), **usage})
-    boundaries = np.interp(np.linspace(0, workload.reading_count, 13), counts, times)
-    peaks = (processes.resident_bytes.get_maximum(*period) for period in pairwise(boundaries))
-    print("max_node_mib per twelfth of the readings:", *(round(peak / 2**20) for peak in peaks))
     if profile:
-        scale = 1e6 * (usage["collector_cores"] - usage["etcd_cores"]) / rate / profile.total()
+        scale = (steady["node_us"] + steady["worker_us"]) / profile.total()
         print_figures(
             "us per reading", {name: each * scale for name, each in profile.most_common()}
         )
     if count_violations(result.counts) or not is_acknowledged:
         sys.exit("the stream has violations, or readings were not acknowledged")
-    node_cores = usage["collector_cores"] - usage["worker_cores"] - usage["etcd_cores"]
-    cores = {"nodes": node_cores, "workers": usage["worker_cores"], "etcd": usage["etcd_cores"]}
-    print_figures("us per reading", {name: 1e6 * each / rate for name, each in cores.items()})
-    print(f"{rate / usage['collector_cores']:.0f} readings/s per core")
+    print(f"{steady['readings_per_core_second']} readings/s per core")
 
 
 def main() -> None:
