@@ -62,6 +62,18 @@ The table counts the reported histories among 20,000 random ones, each with one 
 | One event is lost | 10,023 | 8,214 | 8,207 | 9,663 |
 | The same, and the reverted event with its number is repeated | 10,023 | 8,214 | 4,204 | 9,663 |
 
-In those rows, the checker reports every history that the old one did. `wait_for_notifications` separately requires that every logged id arrives. The history of seed 20282 has no `recorded_at`, and passes with the times from the stored chunks. No fault run has used the new field yet. A merge copies an event with its `recorded_at`, so a copy that gets its former number can still be reported wrongly, as before.
+In those rows, the checker reports every history that the old one did. `wait_for_notifications` separately requires that every logged id arrives. The history of seed 20282 has no `recorded_at`, and passes with the times from the stored chunks. Seed 20283 has since passed with the new field. A merge copies an event with its `recorded_at`, so a copy that gets its former number can still be reported wrongly, as before.
 
 The diffs of the repairs above and of `oversized-beacon` were read, and none weakens a check beyond what is stated there. The repaired tests in `cluster/`, `series/`, `collector/` and `devices/` give 87 passes and 6 expected failures. The defect and the fleet were not run again.
+
+## The simulated node and its workers
+A third model, which wrote neither, reviewed what `61a989f8` and `cabb0229` changed in `simulated_cluster/node.py` and `workers.py`. Both files are as strict as before.
+
+| Change | Assessment |
+|---|---|
+| A copied segment is recorded as a `Sync` of what the store reads back. | The validators check those values, which is stricter than trusting the request. A kill can still drop the operation. |
+| `_check_errors` became a method. | Only `ArchivingNode` overrides it, and accepts only damage that the run has injected, and none in a write. |
+| `delete_segments` succeeds on a full disk. | So does `unlink`. Every other file operation fails there. |
+| `record_tick` follows the new signature. | It still records each confirmed tick. With ticks confirmed before their commit, all five seeds that were run fail. |
+| A worker answers after each fit, and not once per round. | The real one does too. The last answer comes at the same time, a crash still loses the whole round, and `zip(strict=True)` newly requires one result per request. |
+| Ticks can cost time, and a late one plans no beacon. | The cost is 0 unless a test sets it. |
