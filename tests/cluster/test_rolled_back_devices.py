@@ -65,16 +65,8 @@ def get_branch_coverage(cluster, flash):
     return keys[0], stored.covered.get(keys[0], [])
 
 
-HIDDEN_COPY = pytest.param(
-    True,
-    marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="two owners continue one branch differently"
-    ),
-)
-
-
 @pytest.mark.parametrize("is_disk_empty", [False, True])
-@pytest.mark.parametrize("is_copy", [False, HIDDEN_COPY], ids=["new_flash", "copied_flash"])
+@pytest.mark.parametrize("is_copy", [False, True], ids=["new_flash", "copied_flash"])
 def test_replaced_device_that_returns_in_a_rollback_is_stored_apart(
     cluster, is_copy, is_disk_empty
 ):

@@ -79,19 +79,7 @@ def hide_abandonment(cluster, *, has_gateway_restarted):
     return sealed
 
 
-@pytest.mark.parametrize(
-    "restart",
-    [
-        None,
-        "after_rollback",
-        pytest.param(
-            "with_rollback",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only the gateway shows a hidden seal"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("restart", [None, "after_rollback", "with_rollback"])
 def test_hidden_seal_stops_only_the_rows_past_it(cluster, restart):
     sealed = hide_abandonment(cluster, has_gateway_restarted=restart == "with_rollback")
     if restart == "after_rollback":

@@ -40,11 +40,8 @@ def has_wait(cluster):
     return has_undecided_change(*get_source(cluster), cluster.get_owned_link().second)
 
 
-@pytest.mark.parametrize("has_gateway_restarted", [False, True])
-@pytest.mark.parametrize("is_disk_empty", [False, True])
-def test_stream_waits_for_the_readings_of_an_earlier_flash(
-    cluster, is_disk_empty, has_gateway_restarted
-):
+def hide_first_flash(cluster, *, is_disk_empty):
+    """Return the stream's starts. Only A has address 0, whose device then gets a new flash."""
     cluster.site.fields[LINK].devices[0].reboot(START_SECOND + 50)
     cluster.run_for(40)
     cluster.kill_nodes("B")
@@ -56,8 +53,32 @@ def test_stream_waits_for_the_readings_of_an_earlier_flash(
     cluster.kill_nodes("AC")
     exchange_flash(cluster, create_memory_flash(random.Random(1)))
     cluster.nodes["C"].replace_disk(snapshot)
+    return expected_starts
+
+
+@pytest.mark.parametrize("has_gateway_restarted", [False, True])
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_gateway_shows_an_earlier_flash(cluster, is_disk_empty, has_gateway_restarted):
+    expected_starts = hide_first_flash(cluster, is_disk_empty=is_disk_empty)
     if has_gateway_restarted:
         restart_gateway(cluster)
+    cluster.start_nodes("BC")
+    cluster.run_for(140)
+    owned = cluster.get_owned_link()
+    assert owned.view.list_forked_addresses() == [0] and 0 not in owned.summary.covered
+    assert plan_stream_starts(cluster) == {
+        address: start for address, start in expected_starts.items() if address != 0
+    }
+    cluster.start_nodes("A")
+    cluster.run_for(30)
+    assert plan_stream_starts(cluster) == expected_starts
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_stream_waits_for_the_readings_of_an_earlier_flash(cluster, is_disk_empty):
+    expected_starts = hide_first_flash(cluster, is_disk_empty=is_disk_empty)
+    cluster.site.witness_files.clear()
+    restart_gateway(cluster)
     for _ in range(2):
         cluster.start_nodes("BC")
         cluster.run_for(70)

@@ -2,11 +2,13 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import numpy as np
 import pytest
 
 from rokstad.cli.backup import back_up_node, restore_node
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
+from rokstad.protocol.witness import Witness
 from tests.support.cluster import run_command, start_cluster
 from tests.support.devices import DeviceLink
 
@@ -25,6 +27,8 @@ def run_two_devices_with_one_file(cluster, directory):
     values = link.read_values("first")[1].round().tolist()
     assert values in ([10] * 60, [20] * 60)
     assert "another device" in devices[30 - values[0]].log_path.read_text()
+    witness = (link.directory / "airtime.json.witness").read_bytes()
+    assert len(msgspec.msgpack.decode(witness, type=Witness).records) == len(devices)
     spare = DeviceLink(cluster, "link", directory / "spare").start_gateway()
     message = cluster.wait_until(lambda: link.get_alarm_messages("duplicate_gateway"))
     assert f"(process {gateway.pid})" in message and f"(process {spare.pid})" in message

@@ -1,7 +1,7 @@
 """The sockets of `rokstad gateway`."""
 
 import asyncio
-from contextlib import aclosing, closing
+from contextlib import aclosing, closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -22,11 +22,15 @@ from rokstad.net.session import ClusterSession
 from rokstad.net.transport import PeerKind, Transport
 from rokstad.processes import run_concurrently
 from rokstad.protocol.link import MICROSECONDS, Packet
+from rokstad.protocol.witness import Witness
+from rokstad.storage.private_files import write_private_file
 
 # A packet that ends late in a second has this long to cross the local network.
 _TICK_DELAY_US = 50_000
 # The least interval between two checks of link time. Its subscriptions share the next one.
 _CHECK_INTERVAL_SECONDS = 0.05
+# The interval at which the witness is compared with its file.
+_WITNESS_INTERVAL_SECONDS = 0.5
 # The interval between log entries with the counters.
 _LOG_INTERVAL_SECONDS = 60
 _logger = structlog.get_logger()
@@ -56,6 +60,10 @@ class _UdpGateway(asyncio.DatagramProtocol):
                 edge and edge.send_message(format_edge_peer(self._link), GATEWAY_CHANNEL, frame)
             ),
         )
+        self._witness_path = time_path.with_suffix(".witness")
+        with suppress(OSError, msgspec.DecodeError):
+            witness = msgspec.msgpack.decode(self._witness_path.read_bytes(), type=Witness)
+            self._driver.host.gateways[self._link].witness = witness
         if edge:
             edge.register_message_handler(GATEWAY_CHANNEL, self._driver.receive_edge_frame)
         self._clock = GatewayClock(
@@ -82,6 +90,7 @@ class _UdpGateway(asyncio.DatagramProtocol):
                 self._clock.run(),
                 self._answer_subscriptions(),
                 self._submit_ticks(),
+                self._save_witness(),
                 self._log_status(),
             )
 
@@ -144,6 +153,20 @@ class _UdpGateway(asyncio.DatagramProtocol):
                 self._driver.send_frames()
             else:
                 await asyncio.sleep(min(1 - elapsed_us / MICROSECONDS, POLL_INTERVAL_SECONDS))
+
+    async def _save_witness(self) -> None:
+        gateways, path = self._driver.host.gateways, self._witness_path
+        saved = gateways[self._link].witness
+        while True:
+            await asyncio.sleep(_WITNESS_INTERVAL_SECONDS)
+            if (witness := gateways[self._link].witness) is saved:
+                continue
+            try:
+                await asyncio.to_thread(write_private_file, path, msgspec.msgpack.encode(witness))
+                saved = witness
+            except OSError as error:
+                _logger.error("witness_not_stored", path=str(path), error=str(error))
+                await asyncio.sleep(_LOG_INTERVAL_SECONDS)
 
     async def _log_status(self) -> None:
         while True:

@@ -36,7 +36,7 @@ class Collection:
         self.session, self.epoch, self.neighbourhood = batch.session, saved.epoch, neighbourhood
         self.config = LinkConfig(link, saved.sensors, master_key, batch.budget, saved.max_age)
         self._saved = saved
-        self._inherited, revision = batch.open_grants, saved.summary.rate_revision
+        revision = saved.summary.rate_revision
         self._rate_revision = batch.open_grants.rate_revision if batch.open_grants else revision
         # Only the gateway's record of the last beacon can show that no rate has changed since.
         is_verifiable = batch.open_grants is not None or not saved.summary.rates
@@ -70,8 +70,5 @@ class Collection:
         return records, TickReply(batch.session, batch.epoch, second, second, beacons, grants)
 
     def _get_open_grants(self) -> OpenGrants:
-        """Keep what the gateway knows of the cluster's rates and register."""
-        grants = replace(self.collector.get_open_grants(), rate_revision=self._rate_revision)
-        if inherited := self._inherited:
-            return replace(grants, seal_log=inherited.seal_log)
-        return grants
+        """Keep what the gateway knows of the cluster's rates."""
+        return replace(self.collector.get_open_grants(), rate_revision=self._rate_revision)

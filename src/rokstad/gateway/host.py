@@ -47,6 +47,7 @@ class GatewayHost:
 
     def start_session(self, link: str) -> None:
         """Drop the buffered ticks of `link`. Its next tick may have any second."""
+        previous = self.gateways.get(link)
         self.gateways[link] = Gateway(
             link,
             self._budgets[link],
@@ -57,6 +58,8 @@ class GatewayHost:
             reports_commits=self._reports_commits,
             send_to_edge=partial(self._queue_request, link) if link in self._edge_links else None,
         )
+        if previous:
+            self.gateways[link].witness = previous.witness
 
     def set_nodes(self, nodes: Sequence[str]) -> None:
         self._nodes = list(nodes)

@@ -14,6 +14,7 @@ from rokstad.gateway.edge_selection import EdgeSelector
 from rokstad.protocol.link import MICROSECONDS, Packet, RadioBudget
 from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.rates import Epoch
+from rokstad.protocol.witness import Witness
 from rokstad.replication import messages
 from rokstad.replication.frames import Outbox
 from rokstad.replication.timers import Clock, RetryTimer
@@ -52,6 +53,8 @@ class Gateway:
     ) -> None:
         # The class of link time's error. The driver may set it before the first tick.
         self.time_error = 0
+        # The driver saves it, and sets it before the first tick.
+        self.witness, self._is_witness_requested = Witness(), False
         self._link = link
         self._name = name
         self._budget = budget
@@ -148,6 +151,9 @@ class Gateway:
             return []
         if self._unanswered and self._unanswered[0].second <= reply.answered_second:
             self._edge.record_owner_progress()
+        self._is_witness_requested = reply.requests_witness
+        if reply.witness_update:
+            self.witness = reply.witness_update.apply_to(self.witness)
         return self._apply_reply(reply)
 
     def receive_edge_reply(self, reply: EdgeReply) -> list[Packet]:
@@ -281,7 +287,10 @@ class Gateway:
             recent_packet_count=sum(self._packet_counts),
             open_grants=self._open_grants,
             time_error=self.time_error,
+            witness_tag=self.witness.tag,
+            witness=self.witness if self._is_witness_requested else None,
         )
+        self._is_witness_requested = False
         if self._send_to_edge and self.uses_edge:
             self._send_to_edge(EdgeTicks(self._edge.token, batch))
         elif owner := self._discovery.owner:

@@ -17,7 +17,7 @@ from rokstad.ownership.runtime import ShardContext
 from rokstad.ownership.side_information import SideInformation
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.ranges import add_range, add_ranges, subtract_ranges
-from rokstad.protocol.records import LinkSummary, LostRange, Record, StateRecord, Stream
+from rokstad.protocol.records import LinkSummary, LostRange, Record, Stream
 from rokstad.replication import messages
 from rokstad.replication.coverage import (
     find_missing_coverage,
@@ -27,14 +27,7 @@ from rokstad.series.view import SeriesView
 from rokstad.storage.batches import PackedRecord, count_records, unpack_records
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, subtract_coverage
 from rokstad.storage.range_list import collapse_history
-from rokstad.storage.summary import (
-    SEALED_GENERATION_KEY,
-    decode_generation,
-    get_horizon,
-    get_seal_log,
-    get_sealed_generation,
-    list_metadata_records,
-)
+from rokstad.storage.summary import get_horizon, list_metadata_records
 
 # Asking every sensor for its rate costs airtime, so a recovered quorum is worth a short wait.
 _RATE_TABLE_TIMEOUT_SECONDS = 2.0
@@ -135,8 +128,12 @@ class CollectorDriver:
             # Another gateway may have another budget, and an earlier link time.
             self._is_outdated = True
         elif batch.session == selected:
-            self.session = self.session or GatewaySession(self._context, peer, batch)
+            if self.session is None:
+                key = self._config.derive_witness_key(self._context.runtime.cluster_incarnation)
+                self.session = GatewaySession(self._context, peer, batch, key)
             self.session.receive_batch(peer, batch)
+            if self._has_epoch and self._find_hidden_records(self.session) is None:
+                self.session.send_reply([], requests_witness=True)
             self.process_ticks()
 
     def process_ticks(self) -> None:
@@ -202,6 +199,10 @@ class CollectorDriver:
             predictor.is_ready(link) and (self._reconciler.has_complete_metadata or is_overdue)
         ):
             return None
+        if (hidden := self._find_hidden_records(session)) != []:
+            if hidden and not self._pending_writes:
+                self._submit_write(hidden, self.process_ticks)
+            return None
         self._repairing = self._reconciler.get_repairing_coverage()
         self._is_rate_table_complete = self._reconciler.has_complete_metadata
         # A collector requests neither covered nor lost seconds.
@@ -212,7 +213,6 @@ class CollectorDriver:
             covered[key] = list(covered.get(key, ()))
             add_ranges(covered[key], subtract_ranges(ranges, lost.get(key, ())))
         summary = replace(self._durable, covered=covered, lost=lost, chunks={}, time_errors={})
-        self._save_inherited_generation(session)
         request = worker_messages.CreateCollector(
             replace(self._config, budget=session.budget),
             predictor.remote.id,
@@ -234,14 +234,11 @@ class CollectorDriver:
         self._publisher.set_collector(self._collector)
         return self._collector
 
-    def _save_inherited_generation(self, session: GatewaySession) -> None:
-        """Replicate the gateway's evidence of a seal that an old disk hides from this majority."""
-        value = session.inherited_grants.seal_log if session.inherited_grants else b""
-        is_newer = decode_generation(value) > get_sealed_generation(self._durable)
-        if is_newer and not self._is_rate_table_complete:
-            revision = self._publisher.owned.epoch.number, 0
-            record = StateRecord(SEALED_GENERATION_KEY, revision, value)
-            self._submit_write([record], lambda: None)
+    def _find_hidden_records(self, session: GatewaySession) -> list[Record] | None:
+        """Return what an old disk hides of the gateway's witness, or None if that is unknown."""
+        if self._collector or self._reconciler.has_complete_metadata:
+            return []
+        return session.witness.find_missing_records(self._durable, len(self._config.sensors))
 
     def _record_failure(self, failure: worker_messages.Failure) -> None:
         assert self._collector
@@ -287,8 +284,11 @@ class CollectorDriver:
             )
             self._side_information.publish_blocks(self._context.link, result.records)
         self._writer.release_held_writes()
-        grants = replace(result.open_grants, seal_log=get_seal_log(self._durable))
-        session.send_reply(result.beacons, grants)
+        # An epoch's summary is empty until its first merge.
+        update = (
+            session.witness.create_update(self._durable) if self._publisher.is_started else None
+        )
+        session.send_reply(result.beacons, result.open_grants, update)
         if self._overwritten:
             self._declare_losses(collector)
         self._publisher.set_blocked(is_blocked=bool(self._overwritten))

@@ -56,7 +56,7 @@ class DataPlane:
         self._configuration, self._placements = configuration, configuration.placements
         # Of the owned links, from `_configuration`. An election then expands no other inventory.
         self._link_configs: dict[str, LinkConfig] = {}
-        self._cluster_incarnation = configuration.incarnation
+        runtime.cluster_incarnation = configuration.incarnation
         # The configured identities of the links whose stored addresses denote other installations.
         self._conflicts: IdentityMap = {}
         self._locked_links: set[str] = set()
@@ -137,8 +137,8 @@ class DataPlane:
         for link in [link for link in self._shards if link not in self._placements]:
             self._shards.pop(link).release_roles()
         stored_links = set(runtime.store.get_links())
-        if configuration.incarnation != self._cluster_incarnation:
-            self._cluster_incarnation = configuration.incarnation
+        if configuration.incarnation != runtime.cluster_incarnation:
+            runtime.cluster_incarnation = configuration.incarnation
             self._enter_incarnation(stored_links)
         self._conflicts = {}
         for link, replica_set in self._placements.items():

@@ -4,8 +4,10 @@ import math
 from collections import deque
 
 from rokstad.ownership.runtime import ShardContext
+from rokstad.ownership.witness import WitnessTracker
 from rokstad.protocol.link import Packet
 from rokstad.protocol.open_grants import OpenGrants
+from rokstad.protocol.witness import WitnessUpdate
 from rokstad.replication import messages
 
 # A beacon is due a second after its tick. The rest is for the answer's way to the radio.
@@ -15,8 +17,10 @@ _PLANNING_SECONDS = 0.6
 class GatewaySession:
     """Orders and deduplicates the ticks of one gateway session."""
 
-    def __init__(self, context: ShardContext, peer: str, batch: messages.TickBatch) -> None:
-        self._context = context
+    def __init__(
+        self, context: ShardContext, peer: str, batch: messages.TickBatch, witness_key: bytes
+    ) -> None:
+        self._context, self.witness = context, WitnessTracker(witness_key)
         self._peer = peer
         self._epoch = batch.epoch
         # Whether the gateway waits for each commit.
@@ -39,6 +43,7 @@ class GatewaySession:
     def receive_batch(self, peer: str, batch: messages.TickBatch) -> None:
         self._peer, self._epoch = peer, batch.epoch
         self.contact_time = self._context.runtime.clock.now
+        self.witness.record_report(batch.witness_tag, batch.witness)
         if batch.previous_second is None and batch.ticks[0].second > self._oldest_second:
             self._oldest_second, self.progress_time = batch.ticks[0].second, self.contact_time
         is_after_gap = (
@@ -74,7 +79,14 @@ class GatewaySession:
         if self.reports_commits:
             self.send_reply([])
 
-    def send_reply(self, beacons: list[Packet], grants: OpenGrants | None = None) -> None:
+    def send_reply(
+        self,
+        beacons: list[Packet],
+        grants: OpenGrants | None = None,
+        witness_update: WitnessUpdate | None = None,
+        *,
+        requests_witness: bool = False,
+    ) -> None:
         self._open_grants = grants or self._open_grants
         uncommitted = self._uncommitted_seconds
         committed_second = uncommitted[0] - 1 if uncommitted else self._answered_second
@@ -85,5 +97,7 @@ class GatewaySession:
             committed_second,
             beacons,
             self._open_grants,
+            witness_update,
+            requests_witness,
         )
         self._context.runtime.outbox.add_message(self._peer, self._context.link, reply)

@@ -14,6 +14,7 @@ class NodeRuntime(Runtime):
 
     events: list[Event] = field(default_factory=list)
     max_worker_count: int = 1
+    cluster_incarnation: tuple[int, int] = (0, 0)
     # For each link with an edge collector: the link time at which it last had an empty spool.
     drained_seconds: dict[str, int] = field(default_factory=dict)
 

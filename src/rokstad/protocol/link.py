@@ -54,6 +54,10 @@ class LinkConfig(msgspec.Struct, frozen=True):
         """Return the key that authenticates the link's beacons."""
         return self._derive_key(b"beacon", self.link)
 
+    def derive_witness_key(self, incarnation: tuple[int, int]) -> bytes:
+        """Return the key that authenticates what the link's gateway keeps for its owners."""
+        return self._derive_key(b"witness", self.link, *incarnation)
+
     def derive_sensor_key(self, address: int) -> bytes:
         """Return a sensor's own key, which binds its tags to its installation and error bound."""
         sensor = self.sensors[address]

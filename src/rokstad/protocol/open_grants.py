@@ -10,7 +10,6 @@ class OpenGrants(msgspec.Struct, frozen=True, array_like=True):
 
     Addresses below `sensor_count` can use their standing grants before the second `lease_end`.
     `rate_revision` is that of the newest durable rate record, which a current rate table has.
-    `seal_log` names the latest seals, which a current inventory has.
     `is_outdated` says that another gateway has been in use since, whose grants are unknown.
     """
 
@@ -18,5 +17,4 @@ class OpenGrants(msgspec.Struct, frozen=True, array_like=True):
     lease_end: int
     sensor_count: int
     rate_revision: Revision
-    seal_log: bytes = b""
     is_outdated: bool = False

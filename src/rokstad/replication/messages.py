@@ -14,6 +14,7 @@ from rokstad.protocol.radio_limits import validate_budget
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.records import Block, LogChunk
 from rokstad.protocol.streams import UNKNOWN_TIME_ERROR
+from rokstad.protocol.witness import Witness, WitnessUpdate
 from rokstad.replication.comparison import SummaryPage, SummaryQuery
 from rokstad.replication.epochs import EPOCH_FIELD_LIMIT
 from rokstad.storage.batches import PackedRecord
@@ -281,6 +282,7 @@ class TickBatch(_GatewayRequest, frozen=True, tag=18):
     `recent_packet_count` covers the gateway's newest `RECENT_TICKS` ticks, sent or not.
     `open_grants` are those of the newest beacons that it has accepted from any owner.
     `time_error` is the class of link time's error, which is constant in a session.
+    `witness_tag` is that of the gateway's witness, and `witness` all of it if a reply requested it.
     """
 
     budget: RadioBudget
@@ -292,6 +294,8 @@ class TickBatch(_GatewayRequest, frozen=True, tag=18):
     recent_packet_count: int
     open_grants: OpenGrants | None = None
     time_error: Annotated[int, msgspec.Meta(ge=0, le=UNKNOWN_TIME_ERROR)] = 0
+    witness_tag: bytes = b""
+    witness: Witness | None = None
 
     def __post_init__(self) -> None:
         _GatewayRequest.__post_init__(self)
@@ -307,6 +311,8 @@ class TickReply(_Message, frozen=True, tag=19):
     committed_second: int
     beacons: list[Packet]
     open_grants: OpenGrants | None = None
+    witness_update: WitnessUpdate | None = None
+    requests_witness: bool = False
 
 
 # From a node to a node.

@@ -9,13 +9,12 @@ from typing import NamedTuple
 import msgspec
 
 from rokstad.configuration.sensor_changes import Seal
-from rokstad.protocol.inventory import MAX_LINK_ADDRESSES
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.protocol.records import LinkSummary
 from rokstad.series.register import get_installed_range
 from rokstad.storage.summary import encode_generation, get_seal_log, get_sealed_generation
 
-# The gateway also holds the value, so it is short. A register that lacks more seals serves no row.
+# A register that lacks more seals serves no row.
 _MAX_ENTRIES = 4
 _GENERATION_BYTES = len(encode_generation(0))
 
@@ -56,9 +55,7 @@ def find_hidden_seconds(summary: LinkSummary, generation: int) -> dict[int, int]
     if generation < (entries[0].previous_generation if entries else get_sealed_generation(summary)):
         return None
     for entry in (each for each in entries if each.generation > generation):
-        for address in (
-            each for addresses in entry.addresses for each in range(*addresses)[:MAX_LINK_ADDRESSES]
-        ):
+        for address in (each for addresses in entry.addresses for each in range(*addresses)):
             seconds[address] = min(entry.second, seconds.get(address, entry.second))
     return seconds
 
@@ -66,5 +63,5 @@ def find_hidden_seconds(summary: LinkSummary, generation: int) -> dict[int, int]
 def _decode_entries(summary: LinkSummary) -> list[_Entry]:
     try:
         return msgspec.msgpack.decode(get_seal_log(summary)[_GENERATION_BYTES:], type=list[_Entry])
-    except msgspec.DecodeError:  # It has no entry, or is from a faulty gateway.
+    except msgspec.DecodeError:  # It has no entry.
         return []

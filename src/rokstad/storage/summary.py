@@ -58,18 +58,13 @@ def encode_generation(generation: int) -> bytes:
 
 def get_sealed_generation(summary: LinkSummary) -> int:
     """Return the generation under `SEALED_GENERATION_KEY`, or 0."""
-    return decode_generation(get_seal_log(summary))
+    return int.from_bytes(get_seal_log(summary)[:8])
 
 
 def get_seal_log(summary: LinkSummary) -> bytes:
     """Return the value under `SEALED_GENERATION_KEY`, which is empty without a seal."""
     record = summary.states.get(SEALED_GENERATION_KEY)
     return record.value if record else b""
-
-
-def decode_generation(value: bytes) -> int:
-    """Return the generation with which a value of `SEALED_GENERATION_KEY` begins."""
-    return int.from_bytes(value[:8])
 
 
 def encode_horizon(second: int) -> bytes:

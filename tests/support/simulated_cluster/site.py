@@ -11,6 +11,7 @@ from rokstad.protocol.link import MICROSECONDS, Packet
 from rokstad.protocol.rates import Epoch, Session
 from rokstad.protocol.records import Block
 from rokstad.protocol.schedule import BlockGrid
+from rokstad.protocol.witness import Witness
 from rokstad.simulation.field import LinkField
 from tests.support.simulated_cluster.history import Acknowledgement, History, SentCommand
 from tests.support.simulated_cluster.network import Network
@@ -37,6 +38,8 @@ class Site(Process):
         self._network = network
         self._history = history
         self.checks_beacons = True
+        # By link, what the gateway's disk holds.
+        self.witness_files: dict[str, Witness] = {}
         # The commands with a coding. Any other only admits a device or sets its limits.
         self.coding_count = self.late_beacon_count = 0
         self._beacon_sources: dict[str, tuple[str, Epoch]] = {}
@@ -63,6 +66,8 @@ class Site(Process):
         if not self.is_running:
             budgets = {link: config.budget for link, config in self._configs.items()}
             self.host = GatewayHost(budgets, self._node_names, self.scheduler.create_rng())
+            for link, witness in self.witness_files.items():
+                self.host.gateways[link].witness = witness
             self.is_running = True
 
     def receive_frame(self, sender: str, frame: bytes) -> None:
@@ -74,6 +79,7 @@ class Site(Process):
 
     def advance_time(self, now: float) -> None:
         self.host.advance_time(now)
+        self.witness_files = {link: each.witness for link, each in self.host.gateways.items()}
 
     def flush_output(self) -> None:
         for node, frame in self.host.drain_frames():
