@@ -13,7 +13,7 @@ import numpy as np
 
 from rokstad.arrays import FloatArray
 from rokstad.formulas.expression import CONSTANT, Program
-from rokstad.formulas.intervals import OPERATIONS, Ends, Operand, round_outward
+from rokstad.formulas.intervals import OPERATIONS, RELATIVE_ROUNDING, Ends, Operand, round_outward
 
 _Node = TypeVar("_Node")
 
@@ -42,7 +42,7 @@ def evaluate_program(
         ]
         exact = [_Enclosure(each, (each, each)) for each in constants]
         result, (lower, upper) = _run_program(program, exact, inputs, _enclose_operation)
-        errors = np.maximum(upper - result, result - lower)
+        errors = np.maximum(upper - result, result - lower) * (1 + RELATIVE_ROUNDING)
         is_valid = np.isfinite(errors)
         return np.where(is_valid, result, np.nan), np.where(is_valid, errors, np.nan)
 

@@ -18,7 +18,7 @@ Operand = float | FloatArray
 Ends = tuple[Operand, Operand]
 
 # 8 to 16 units in the last place. NumPy's transcendental functions err by at most 4.
-_RELATIVE_ROUNDING = 2.0**-49
+RELATIVE_ROUNDING = 2.0**-49
 # Covers a result that underflows.
 _ABSOLUTE_ROUNDING = 2.0**-1022
 # Beyond this many radians, float64 cannot locate an extreme or a pole within `_PHASE_MARGIN`.
@@ -35,7 +35,7 @@ class Operation(NamedTuple):
 
 def round_outward(lower: Operand, upper: Operand) -> Ends:
     """Return an interval that also contains the rounding errors of its ends."""
-    smaller, larger = 1 - _RELATIVE_ROUNDING, 1 + _RELATIVE_ROUNDING
+    smaller, larger = 1 - RELATIVE_ROUNDING, 1 + RELATIVE_ROUNDING
     # An end that has overflowed stands for a finite number.
     lower, upper = np.minimum(lower, sys.float_info.max), np.maximum(upper, -sys.float_info.max)
     return (
