@@ -28,6 +28,7 @@ _COMMANDS_BY_TOPIC = {
         "alarm": "alarms:alarm_app",
         "drift": "drift:drift_app",
         "instrument": "instruments:instrument_app",
+        "formula": "formulas:formula_app",
         "annotation": "annotations:annotation_app",
         "report": "report:write_report",
         "mqtt": "mqtt:mqtt_app",

@@ -1,5 +1,6 @@
 """The methods of the Python client."""
 
+import gzip
 import secrets
 import time
 from collections.abc import Generator, Iterator, Mapping, Sequence
@@ -34,6 +35,15 @@ from rokstad.client.tables import (
 from rokstad.delivery import views
 from rokstad.delivery.annotations import AnnotationType
 from rokstad.delivery.extreme_views import ExtremesList, ExtremesOrder
+from rokstad.delivery.formula_views import (
+    FormulaChange,
+    FormulaDefinition,
+    FormulaHistory,
+    FormulaList,
+    FormulaResult,
+    FormulaUpdate,
+    FormulaView,
+)
 from rokstad.delivery.packed_readings import (
     PACKED_SCHEMA,
     PACKING_HEADER,
@@ -76,6 +86,8 @@ _MAX_CONSUMER_SECONDS = 1.0
 # Longer than a node waits for the failover of a link.
 _QUERY_TIMEOUT_SECONDS = 20.0
 _STATUS_TIMEOUT_SECONDS = 8.0
+# A change of 100,000 formulas takes up to a minute.
+_FORMULA_TIMEOUT_SECONDS = 120.0
 
 
 class Selectors(TypedDict, total=False):
@@ -105,6 +117,16 @@ class SensorEdit(TypedDict, total=False):
     valid_min: float | None
     valid_max: float | None
     attributes: dict[str, str | None]
+
+
+class FormulaOptions(TypedDict, total=False):
+    """The fields of a `FormulaDefinition` that have no keyword of their own."""
+
+    constants: dict[str, float]
+    max_age: int | None
+    kind: str | None
+    unit: str | None
+    description: str | None
 
 
 @dataclass(frozen=True)
@@ -352,6 +374,58 @@ class Client:
         )
         return self._send_change("POST", "installations/inclusions", body, InclusionResult)
 
+    def get_formulas(self, **selectors: Unpack[Selectors]) -> list[FormulaView]:
+        """Return the formulas of computed sensors, with their effective dates and constants."""
+        return self._get_json("formulas", FormulaList, build_parameters(selectors)).formulas
+
+    def get_formula_history(self, **selectors: Unpack[Selectors]) -> list[FormulaChange]:
+        """Return who changed which formula or constant, when and why."""
+        parameters = build_parameters(selectors)
+        return self._get_json("formulas/history", FormulaHistory, parameters).changes
+
+    def set_formula(
+        self,
+        sensor: str,
+        expression: str | None = None,
+        *,
+        start: Time = None,
+        reason: str = "",
+        **options: Unpack[FormulaOptions],
+    ) -> FormulaResult:
+        """Define `sensor` by `expression` from `start` until its next formula, or for all time."""
+        start_text = build_parameters({}, start).get("start")
+        definition = FormulaDefinition(sensor, expression, start_text, **options)
+        return self.set_formulas([definition], reason=reason)
+
+    def set_formulas(
+        self, definitions: Sequence[FormulaDefinition], *, reason: str = "", dry_run: bool = False
+    ) -> FormulaResult:
+        """Set all of `definitions` or none. `client.formula_file` reads them from a file."""
+        update = FormulaUpdate(list(definitions), reason, dry_run)
+        response = self.send_request(
+            "PUT",
+            "/api/v1/formulas",
+            content=gzip.compress(msgspec.json.encode(update, enc_hook=convert_scalar), 6),
+            headers={"Content-Type": "application/json", "Content-Encoding": "gzip"},
+            timeout_seconds=_FORMULA_TIMEOUT_SECONDS,
+        )
+        return msgspec.json.decode(response.content, type=FormulaResult)
+
+    def redate_formula(
+        self, sensor: str, *, start: Time = None, new_start: Time = None, reason: str = ""
+    ) -> FormulaResult:
+        """Let the formula from `start` take effect at `new_start`. None is the beginning."""
+        body = {"sensor": sensor, "reason": reason} | build_parameters({}, start)
+        body["new_start"] = build_parameters({}, new_start).get("start")
+        return self._send_change("PATCH", "formulas", body, FormulaResult)
+
+    def remove_formulas(
+        self, sensor: Names, *, start: Time = None, reason: str = ""
+    ) -> FormulaResult:
+        """Remove the sensors' formulas that take effect at `start`, or all their formulas."""
+        body = build_parameters({"sensor": sensor}, start) | {"reason": reason}
+        return self._send_change("PUT", "formulas/removals", body, FormulaResult)
+
     def get_annotations(
         self,
         *,
@@ -419,6 +493,8 @@ class Client:
         params: Mapping[str, Any] | None = None,
         json: object = None,
         *,
+        content: bytes | None = None,
+        headers: Mapping[str, str] | None = None,
         timeout_seconds: float = _QUERY_TIMEOUT_SECONDS,
     ) -> httpx.Response:
         """Return the response of any route.
@@ -427,11 +503,11 @@ class Client:
         of a PUT, PATCH or DELETE have one idempotency key. If the node states no generation, which
         a key needs, those are treated like a POST.
         """
-        headers = {}
+        keys = {}
         if is_keyed := method.upper() in ("PUT", "PATCH", "DELETE"):
             generation = self.send_request("GET", "/readyz").headers.get(GENERATION_HEADER)
             if generation is not None:
-                headers = {IDEMPOTENCY_HEADER: secrets.token_hex(16), GENERATION_HEADER: generation}
+                keys = {IDEMPOTENCY_HEADER: secrets.token_hex(16), GENERATION_HEADER: generation}
 
         def parse_response(response: httpx.Response) -> Iterator[httpx.Response]:
             response.read()
@@ -442,9 +518,10 @@ class Client:
             path,
             parse_response,
             timeout_seconds=timeout_seconds,
-            is_idempotent=bool(headers) if is_keyed else method.upper() != "POST",
+            is_idempotent=bool(keys) if is_keyed else method.upper() != "POST",
             is_change=is_keyed,
-            headers=headers,
+            headers={**(headers or {}), **keys},
+            content=content,
             params=params,
             json=json,
         )

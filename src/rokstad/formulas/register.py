@@ -148,9 +148,13 @@ class FormulaIndex:
             if (start := max(start, first)) < (end := min(end, last)):
                 yield from self._resolve_formula(sensor, formula, (start, end))
 
-    def _list_operands(self, sensor_id: str, max_age: int | None) -> list[Piece]:
+    def _find_in_dam(self, sensor_id: str, dam: str) -> list[SensorInfo]:
+        """The id of a retired sensor can be reused in another dam."""
+        return [each for each in self.find_chain(sensor_id) if each.dam == dam]
+
+    def _list_operands(self, sensor_id: str, dam: str, max_age: int | None) -> list[Piece]:
         operands = []
-        for sensor in self.find_chain(sensor_id):
+        for sensor in self._find_in_dam(sensor_id, dam):
             for piece in self.list_pieces(sensor):
                 if max_age is not None:
                     # The limit of an outer formula does not shorten those of an inlined one.
@@ -169,9 +173,11 @@ class FormulaIndex:
     ) -> Iterator[Piece]:
         expression = parse_expression(formula.expression)
         sources = bind_constants(expression, formula)
-        operands = [self._list_operands(each, formula.max_age) for each in expression.sensor_ids]
+        operands = [
+            self._list_operands(each, sensor.dam, formula.max_age) for each in expression.sensor_ids
+        ]
         holders = {
-            each.sensor_id: self.find_chain(each.sensor_id)
+            each.sensor_id: self._find_in_dam(each.sensor_id, sensor.dam)
             for each in sources
             if isinstance(each, Name) and each.sensor_id is not None
         }

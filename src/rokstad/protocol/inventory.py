@@ -43,7 +43,7 @@ INVENTORY_COLUMNS = (
 # Only releases before 0.3.0 logged "redated".
 ChangeAction = Literal[
     "added", "replaced", "moved", "reconfigured", "retired", "advanced", "sealed", "abandoned",
-    "corrected", "recovered", "edited", "redated",
+    "corrected", "recovered", "edited", "defined", "redated",
 ]  # fmt: skip
 
 

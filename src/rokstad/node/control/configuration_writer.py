@@ -45,6 +45,10 @@ _Change = ConfigurationEdit | CommandRequest
 _PendingChange = tuple[_Change, asyncio.Future[Configuration]]
 
 
+class _RouteEdit(partial[Configuration]):
+    """The edit of an HTTP request, inside its guard."""
+
+
 class ConfigurationWriter:
     """Applies each change to the newest configuration, and commits it as one generation."""
 
@@ -64,7 +68,7 @@ class ConfigurationWriter:
 
     async def update_configuration(self, change: _Change) -> Configuration:
         if not isinstance(change, CommandRequest) and (guard := EDIT_GUARD.get(None)):
-            change = partial(guard, change)
+            change = _RouteEdit(guard, change)
         result = asyncio.Future[Configuration]()
         self._queue.put_nowait((change, result))
         return await result
@@ -113,9 +117,11 @@ class ConfigurationWriter:
     async def _commit_generation(self, change: _Change) -> None:
         replica = self._replica
         ballot, base = await replica.run_operation(prepare_change(replica.copy, self._rng))
+        # A user's change can scan the whole inventory.
         if isinstance(change, CommandRequest):
-            # A command can scan the whole inventory.
             edited = await asyncio.to_thread(_apply_request, change, base)
+        elif isinstance(change, _RouteEdit):
+            edited = await asyncio.to_thread(_apply_edit, change, base)
         else:
             edited = _apply_edit(change, base)
         if edited == base:

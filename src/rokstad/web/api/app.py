@@ -19,6 +19,7 @@ from rokstad.web.api.admission import Admission
 from rokstad.web.api.annotations import create_annotation_router
 from rokstad.web.api.changes import guard_changes
 from rokstad.web.api.extremes import create_extremes_router
+from rokstad.web.api.formulas import create_formula_router
 from rokstad.web.api.limits import MAX_BODY_BYTES
 from rokstad.web.api.overview import create_overview_router, create_probe_router
 from rokstad.web.api.parameters import refuse_unknown_parameters
@@ -89,6 +90,7 @@ def create_app(
         create_overview_router(context, delivery, admission),
         create_extremes_router(context, delivery, admission),
         create_register_router(context, delivery, admission, abandon),
+        create_formula_router(context, delivery, admission),
         create_annotation_router(delivery, admission),
         *routers,
     ):

@@ -53,7 +53,11 @@ class JsonBody(Generic[_Body]):
 
     async def read_value(self, request: Request) -> _Body:
         """Return the validated body, or raise `InvalidInputError` naming the field."""
+        return self.decode_value(await request.body())
+
+    def decode_value(self, content: bytes) -> _Body:
+        """Like `read_value`, for the bytes of a body."""
         try:
-            return self._decoder.decode(await request.body())
+            return self._decoder.decode(content)
         except DECODE_ERRORS as error:
             raise self._convert_error(error) from None

@@ -8,6 +8,8 @@ from typing import Annotated
 import msgspec
 from fastapi import APIRouter, Query, Request, Response
 
+from rokstad.configuration.formula_changes import record_revisions
+from rokstad.configuration.model import Configuration
 from rokstad.configuration.register import Author, EditableFields, SensorFields
 from rokstad.configuration.sensor_changes import edit_sensors
 from rokstad.context.node_context import NodeContext
@@ -111,15 +113,15 @@ def create_register_router(
         values = {name: getattr(edit, name) for name in EditableFields.__struct_fields__}
         chains = (await delivery.get_catalog()).chains
         predecessors = [each for name in edit.sensor for each in chains.get(name, ())[:-1]]
-        await context.update_configuration(
-            partial(
-                edit_sensors,
-                sensor_ids=edit.sensor,
-                fields=SensorFields(**values),
-                author=Author(caller.name, int(time.time()), edit.reason),
-                link_seconds=await fetch_link_seconds(context, predecessors),
-            )
-        )
+        author = Author(caller.name, int(time.time()), edit.reason)
+        link_seconds = await fetch_link_seconds(context, predecessors)
+
+        def edit_configuration(base: Configuration) -> Configuration:
+            edited = edit_sensors(base, edit.sensor, SensorFields(**values), author, link_seconds)
+            # Formulas depend on attributes and valid ranges.
+            return record_revisions(base, edited, edit.sensor, author)
+
+        await context.update_configuration(edit_configuration)
         return await list_installations(
             SelectionParameters(sensor=edit.sensor), reservations, scope
         )

@@ -86,6 +86,10 @@ class DamScope:
         """Return whether all installations of a sensor are in the scope, so that it may change."""
         return not self.dams or set() < self._find_dams(sensor_id) <= set(self.dams)
 
+    def is_registered(self, sensor_id: str) -> bool:
+        """Return whether any dam has the sensor."""
+        return bool(self._find_dams(sensor_id))
+
     def require_sensors(self, sensor_ids: Iterable[str]) -> None:
         for sensor_id in sensor_ids:
             if not self.includes_sensor(sensor_id):
