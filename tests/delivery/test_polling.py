@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -140,3 +140,21 @@ def test_short_query_of_one_sensor_takes_one_request(last_second, grid, expected
         return node.send_request.await_count
 
     assert asyncio.run(run_query()) == expected_requests
+
+
+def test_poll_plans_only_the_links_that_have_changed():
+    async def run_test():
+        node = Node({"x": "live", "y": "live"})
+        node.harness.commit_records("y", block := create_block(0, 2, [1]))
+        node.service.served.handle_event(RecordsCommitted("y", [block]))
+        assert sorted(await node.receive_keys()) == [("a", 0), ("b", 0)]
+        source = node.service.served.links["y"].source
+        source.plan_poll = Mock(side_effect=source.plan_poll)
+        node.commit_reading("x", 1)
+        batch = await node.receive_batch(lambda batch: batch.readings.num_rows)
+        assert [each.sensor_id for each in batch.checkpoint.waiting] == ["b"]
+        assert not source.plan_poll.called
+        node.commit_reading("y", 1)
+        assert await node.receive_keys() == [("b", 1), ("b", 2)]
+
+    asyncio.run(run_test())

@@ -197,7 +197,11 @@ def test_wait_is_planned_again_only_after_a_record_that_can_end_it():
     assert poll_after(checkpoint) == ([], 1, False)
     assert poll_after(SeriesStart(0, 0)) == ([], 1, True)
     assert poll_after(create_block(0, 3, [1]), checkpoint) == ([], 1, False)
-    assert poll_after(create_block(0, 0, [1])) == ([0], 0, True)
-    assert poll_after() == ([], 1, True)
+    assert poll_after(create_block(0, 0, [1])) == ([0], 1, True)
+    assert poll_after(StateRecord("other", (1, 1), b"")) == ([], 1, False)
+    source.scan_summary()
+    assert poll_after() == ([], 1, False)
+    source.note_records = Mock()  # A repair changes the summary without any record.
     harness.commit_records("x", create_block(0, 1, [1]))
+    source.scan_summary()
     assert [row[1] for row in harness.drain_stream(stream)] == [1, 2, 3]

@@ -27,25 +27,22 @@ class LinkPoll(_Message):
 
     An address that the stream does not read has MAX_SECOND. `superseded` lists the installations
     whose successor the stream cannot read until they are complete. `revision` is that of the link's
-    newest correction. An owner with another one does not answer.
+    newest correction. An owner with another one does not answer. `known_version` is that of the
+    previous answer, if that left nothing to read at `positions`.
     """
 
     positions: bytes
     superseded: set[int]
     revision: int = 0
+    known_version: int | None = None
 
 
 class PollRequest(_Message):
-    """Asks for about `max_rows` readings at most, waiting up to `wait_seconds` for the first.
-
-    `known_version` is the highest `LinkDelta.version` of a previous reply that left nothing to
-    read. It only saves the owner a search until a link changes.
-    """
+    """Asks for about `max_rows` readings at most, waiting up to `wait_seconds` for the first."""
 
     links: dict[str, LinkPoll]
     max_rows: int
     wait_seconds: float
-    known_version: int = 0
 
 
 class LinkDelta(_Message):
@@ -54,8 +51,9 @@ class LinkDelta(_Message):
     `waiting` has the undecoded second that blocks an address, or None if its series start is
     unknown. `has_more` is true if another poll would return readings at once. `completed` lists
     the superseded installations that have no second at or after the polled position.
-    `link_second` is the owner's estimate of the link's current time. `version` orders the changes
-    of all that owner's links. `time_errors` has the seconds of `blocks` with an uncertain time.
+    `link_second` is the owner's estimate of the link's current time. `time_errors` has the
+    seconds of `blocks` with an uncertain time. `version` identifies the link's state. With
+    `is_unchanged`, that is the poll's `known_version`: the previous waits hold, and nothing is new.
     """
 
     blocks: list[Block] = []
@@ -64,7 +62,8 @@ class LinkDelta(_Message):
     completed: list[int] = []
     link_second: int = 0
     time_errors: list[TimeErrorRange] = []
-    version: int = 0
+    version: int | None = None
+    is_unchanged: bool = False
 
 
 class ReadRequest(_Message):

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from operator import attrgetter
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from rokstad.configuration.model import Configuration
 from rokstad.delivery.cursor import LATEST
 from rokstad.delivery.messages import LinkDelta, LinkPoll, ReadRequest, Span
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
+from rokstad.delivery.waits import StreamWaits
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
 from rokstad.protocol.records import (
@@ -81,9 +83,7 @@ class LinkSource:
         }
         # The end of the last covered or lost range. No position is below the initial value.
         self._series_ends = np.full(MAX_LINK_ADDRESSES, LATEST, np.int64)
-        # By address: a position at which a stream waits, and its value in `LinkDelta.waiting`. Most
-        # series of a backlog or a cold start have one, and few of those change between two polls.
-        self._waits: dict[int, tuple[int, int | None]] = {}
+        self._waits = StreamWaits(summary)
         # The addresses that deliver nothing until a seal is recorded.
         self._withheld_addresses = {
             each.address for each in sensors if each.is_start_unsealed or has_unsealed_gaps(each)
@@ -99,13 +99,14 @@ class LinkSource:
 
     def scan_summary(self) -> None:
         """Take a change of the summary for which there are no records, such as a repair."""
-        self._waits.clear()
+        self._waits.is_stale, series_ends = True, self._series_ends.data
         self.unchecked_addresses.update(self._summary.lost)
         for address, ranges in (*self._summary.covered.items(), *self._summary.lost.items()):
-            if ranges and ranges[-1][1] > self._installation_starts.get(address, MIN_SECOND):
-                self._series_ends[address] = max(self._series_ends[address], ranges[-1][1])
+            is_later = ranges and (end := ranges[-1][1]) > series_ends[address]
+            if is_later and end > self._installation_starts.get(address, MIN_SECOND):
+                series_ends[address] = end
         for address, newest in self._summary.newest.items():
-            self._series_ends[address] = max(self._series_ends[address], newest.end)
+            series_ends[address] = max(series_ends[address], newest.end)
 
     def note_records(self, records: Iterable[Record]) -> bool:
         """Take records that became durable on a majority. Return whether streams depend on any."""
@@ -118,16 +119,14 @@ class LinkSource:
                 continue
             is_changed = True
             if type(record) is SeriesStart:
-                self._waits.pop(record.stream_id, None)
+                self._waits.release_wait(record.stream_id)
                 continue
             if not isinstance(record, (Block, LostRange, NewestReading)):
-                self._waits.clear()
+                self._waits.is_stale = True
                 continue
             if record.end <= self._installation_starts.get(record.stream_id, MIN_SECOND):
                 continue
-            wait = self._waits.get(record.stream_id)
-            if wait and (wait[1] is None or record.start <= wait[1]):
-                del self._waits[record.stream_id]
+            self._waits.release_wait(record.stream_id, record.start)
             if record.end > series_ends[record.stream_id]:
                 series_ends[record.stream_id] = record.end
             if (lost := self._summary.lost.get(record.stream_id)) and record.start < lost[-1][1]:
@@ -272,15 +271,9 @@ class LinkSource:
                 if second <= positions[address] < MAX_SECOND:
                     position = int(positions[address])
                     delta.waiting[address] = None if position == MIN_SECOND else position
-        addresses = (positions < ends).nonzero()[0]
-        waits, pending = self._waits, []
-        for position, address in zip(
-            positions[addresses].tolist(), addresses.tolist(), strict=True
-        ):
-            if (wait := waits.get(address)) and wait[0] == position:
-                delta.waiting[address] = wait[1]
-            else:
-                pending.append((position, address))
+        waiting, addresses = self._waits.split_addresses((positions < ends).nonzero()[0], positions)
+        delta.waiting = waiting | delta.waiting if delta.waiting else waiting
+        pending = zip(positions[addresses].tolist(), addresses.tolist(), strict=True)
         for position, address in sorted(pending):
             if row_count >= max_rows and position != LATEST:
                 delta.has_more = True
@@ -302,17 +295,20 @@ class LinkSource:
             if (errors := self._summary.time_errors.get(address)) and start < errors[-1].end:
                 delta.time_errors += clip_time_errors(errors, start, stop)
             row_count += stop - start
-            delta.has_more |= stop < end or address in poll.superseded
+            if address in self._installation_ends:
+                delta.has_more |= stop < end or address in poll.superseded
+            elif stop < end:
+                delta.has_more |= not self._wait_at_gap(delta, address, stop)
         delta.has_more |= bool(delta.completed)
         return delta, plans, row_count
 
     def _plan_read(self, delta: LinkDelta, span: Span, *, has_read_quorum: bool) -> SpanPlan | None:
         """Return the readable prefix of `span`, or record in `delta` why it has none."""
         address, start, end = span
-        series = self.get_series(address)
         if self._is_withheld(address):
             delta.waiting[address] = None if start == MIN_SECOND else start
             return None
+        series = self.get_series(address)
         start = series.clamp_to_start(start)
         if start >= end:
             delta.blocks.append(Block(address, end, end, b""))  # Only advances the position.
@@ -330,15 +326,23 @@ class LinkSource:
             return series.plan_span(start, blocking[0][0])
         delta.waiting[address] = None if start == MIN_SECOND else start
         if not series.sensor.is_abandoned:
-            self._waits[address] = span[1], delta.waiting[address]
+            self._waits.add_wait(address, span[1], start)
         return None
+
+    def _wait_at_gap(self, delta: LinkDelta, address: int, second: int) -> bool:
+        """Record in `delta` that `second`, which follows its rows, is undecoded, if it is."""
+        start = self._summary.series_starts.get(address, MAX_SECOND)
+        if is_gap := start <= second and self._waits.is_missing(address, second):
+            delta.waiting[address] = second
+            self._waits.add_wait(address, second, second)
+        return is_gap
 
     def _is_withheld(self, address: int) -> bool:
         return address in self._withheld_addresses or address in self.view.provisional
 
     def _find_cached_blocks(self, address: int, start: int, end: int) -> list[Block]:
         blocks: list[Block] = []
-        for block in self.get_recent_blocks(address):
+        for block in sorted(self.get_recent_blocks(address), key=attrgetter("start")):
             if block.start < start < block.end:
                 symbols = unpack_symbols([block.payload])[start - block.start :]
                 block = Block(address, start, block.end, pack_symbols(symbols))

@@ -54,6 +54,8 @@ class OrderedStream:
         self._latest_addresses: dict[str, list[int]] = {}
         # By link: `LinkDelta.waiting` of the last answer.
         self._waiting: dict[str, dict[int, int | None]] = {link: {} for link in self.links}
+        # By polled link: `LinkPoll.known_version`. Only an answer has changed its positions since.
+        self._versions: dict[str, int | None] = {}
 
     @property
     def links(self) -> Iterable[str]:
@@ -79,7 +81,8 @@ class OrderedStream:
         seconds = self._positions.seconds[link]
         self._latest_addresses[link] = (seconds == LATEST).nonzero()[0].tolist()
         superseded = self._positions.superseded[link].copy()
-        return LinkPoll(pack_symbols(seconds), superseded, self.catalog.link_revisions[link])
+        revision, version = self.catalog.link_revisions[link], self._versions.setdefault(link, None)
+        return LinkPoll(pack_symbols(seconds), superseded, revision, version)
 
     def apply_deltas(
         self, deltas: Mapping[str, LinkDelta], options: RowOptions = DEFAULT_ROW_OPTIONS
@@ -101,6 +104,12 @@ class OrderedStream:
         runs: list[Run] = []
         payloads = []
         for link, delta in deltas.items():
+            if delta.is_unchanged:
+                continue
+            if link in self._versions:
+                self._versions[link] = None if delta.has_more else delta.version
+            if delta.completed or self._latest_addresses.get(link):
+                self._versions.clear()  # Another installation can be on any link.
             seconds, sensors = self._positions.seconds[link], self.catalog.links[link]
             self._waiting[link] = delta.waiting
             for block in delta.blocks:

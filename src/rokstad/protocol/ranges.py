@@ -46,6 +46,12 @@ def remove_range(ranges: list[Range], start: int, end: int) -> int:
     return count
 
 
+def has_second(ranges: Sequence[Range], second: int) -> bool:
+    """Return whether `ranges` covers `second`."""
+    index = bisect_right(ranges, second, key=_get_start)
+    return index > 0 and second < ranges[index - 1][1]
+
+
 def find_gaps(ranges: Sequence[Range], start: int, end: int) -> list[Range]:
     """Return the parts of `[start, end)` that `ranges` does not cover."""
     if not ranges or ranges[-1][1] <= start:

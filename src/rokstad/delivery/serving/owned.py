@@ -58,6 +58,8 @@ class ServedLink:
     drift: DriftVerdicts | None = None
     # The monotonic nanoseconds of the last change that can affect a stream.
     version: int = field(default_factory=time.monotonic_ns)
+    # What else the answer to a poll depended on when `version` was last checked.
+    _poll_inputs: tuple[bool, int] | None = None
     _shared_plan: _SharedPlan | None = None
     # Before the first tick: the nodes' vote on link time, minus the monotonic time.
     _voted_offset: float | None = None
@@ -69,8 +71,15 @@ class ServedLink:
         """Whether the summary is known to have everything that was acknowledged until recently."""
         return self.owned.has_read_quorum and self.has_quorum
 
+    def check_version(self, generation: int) -> None:
+        """Begin a new `version` if the read quorum or the configuration has changed."""
+        if (inputs := (self.has_read_quorum, generation)) != self._poll_inputs:
+            self._poll_inputs, self.version = inputs, time.monotonic_ns()
+
     def plan_poll(self, poll: LinkPoll, max_rows: int) -> tuple[LinkDelta, list[SpanPlan], int]:
         """Like `LinkSource.plan_poll`. The streams that keep up share one complete answer."""
+        if poll.known_version == self.version:
+            return LinkDelta(is_unchanged=True), [], 0
         now, shared = time.monotonic(), self._shared_plan
         inputs = self.version, self.has_read_quorum, poll
         if (
@@ -146,6 +155,7 @@ class ServedLinks:
             placement = self._context.configuration.placements.get(link)
             reachable = self._data_plane.get_reachable_replicas(link)
             served.has_quorum = placement is not None and placement.is_quorum(reachable)
+            served.check_version(self._context.configuration.generation)
 
     def get_drained_second(self, link: str) -> int:
         """Return the second before which no edge collector holds a reading of `link`."""
@@ -173,9 +183,12 @@ class ServedLinks:
         for waiter in self._waiters.get(event.link, ()):
             waiter.set()
 
-    def is_unchanged(self, links: Collection[str], version: int) -> bool:
-        """Return whether all of `links` are served, with no change after `version`."""
-        return all(link in self.links and self.links[link].version <= version for link in links)
+    def is_unchanged(self, polls: Mapping[str, LinkPoll]) -> bool:
+        """Return whether the links of all `polls` are served, and have their known versions."""
+        return all(
+            link in self.links and self.links[link].version == poll.known_version
+            for link, poll in polls.items()
+        )
 
     async def wait_for_change(self, links: Collection[str], timeout_seconds: float) -> bool:
         """Wait until one of `links` changes. Return False after a timeout."""

@@ -106,8 +106,6 @@ class OwnerPoller:
         self.unavailable_links: set[str] = set()
         # The owners that have more readings than their last reply held.
         self._backlogged_nodes: set[str] = set()
-        # By owner whose last reply left nothing to read: its links, and their version.
-        self._known_versions: dict[str, tuple[list[str], int]] = {}
         self._next_poll_time = 0.0
         self._context = context
         self._stream = stream
@@ -157,9 +155,7 @@ class OwnerPoller:
         for node, links in groups.items():
             if node not in self._polls and (is_due or node in self._backlogged_nodes):
                 polls = {link: self._stream.build_poll(link) for link in links}
-                known_links, version = self._known_versions.pop(node, ([], 0))
-                known_version = version if known_links == links else 0
-                request = PollRequest(polls, max_rows, _POLL_WAIT_SECONDS, known_version)
+                request = PollRequest(polls, max_rows, _POLL_WAIT_SECONDS)
                 self._polls[node] = _Poll(
                     links, asyncio.create_task(self._poll_node(node, request))
                 )
@@ -188,9 +184,4 @@ class OwnerPoller:
                 )
                 if any(delta.has_more for delta in reply.values()):
                     self._backlogged_nodes.add(node)
-                elif len(reply) == len(poll.links):
-                    version = max(delta.version for delta in reply.values())
-                    self._known_versions[node] = poll.links, version
-        if any(delta.completed for delta in deltas.values()):
-            self._known_versions.clear()  # The successor can be on any link.
         return deltas

@@ -61,7 +61,7 @@ class ReadHandlers:
 
     async def _answer_poll(self, request: PollRequest) -> dict[str, LinkDelta]:
         deadline = time.monotonic() + request.wait_seconds
-        if self._served.is_unchanged(request.links, request.known_version):
+        if self._served.is_unchanged(request.links):
             await self._wait_for_commits(request, deadline)
         deltas, reads = self._plan_poll(request)
         while not reads and not any(each.blocks or each.completed for each in deltas.values()):

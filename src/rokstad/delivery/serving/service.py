@@ -1,12 +1,10 @@
 """Streams and range queries over the links of all owners."""
 
 import asyncio
-import math
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
-from dataclasses import replace
+from collections.abc import AsyncGenerator, Callable, Sequence
+from contextlib import closing
 from typing import Literal
 
 import pyarrow as pa
@@ -15,7 +13,6 @@ from rokstad.context.documents import Document, DocumentHandle
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.annotations import Annotation, AnnotationIndex, upgrade_annotations
 from rokstad.delivery.batches import RowOptions
-from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.grids import Grid
 from rokstad.delivery.messages import GatherRequest, ReadRequest
 from rokstad.delivery.packed_readings import PACKED_SCHEMA
@@ -23,24 +20,20 @@ from rokstad.delivery.query import Page, QueryPlan, Segment, is_wide_query
 from rokstad.delivery.schemas import READING_SCHEMA, State
 from rokstad.delivery.selection import Catalog, SelectedDevice, group_addresses
 from rokstad.delivery.serving import calls
+from rokstad.delivery.serving.following import StreamFollower
 from rokstad.delivery.serving.gather_handlers import GatherHandlers
 from rokstad.delivery.serving.installation_reports import register_report_handler
 from rokstad.delivery.serving.owned import ServedLinks
-from rokstad.delivery.serving.polling import OwnerPoller, resolve_latest_positions
 from rokstad.delivery.serving.read_handlers import ReadHandlers
 from rokstad.delivery.serving.read_scheduler import MAX_RUNNING_READS, ReadScheduler
 from rokstad.delivery.serving.remote_reads import read_from_owner
-from rokstad.delivery.serving.shared_streams import CheckpointedBatch, SharedStreams
+from rokstad.delivery.serving.shared_streams import SharedStreams
 from rokstad.delivery.serving.short_reads import register_short_read_handler
 from rokstad.delivery.serving.workers import WorkerPool
-from rokstad.delivery.stream import OrderedStream
-from rokstad.delivery.times import MIN_SECOND
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.processes import wait_for_period
 from rokstad.protocol.inventory import SensorInfo
 
-# Slightly longer than the tick of a link, so that a live stream needs no empty batches.
-_HEARTBEAT_SECONDS = 1.1
 # Each has up to a megabyte, and can be read by another owner or replica.
 _PREFETCHED_PAGE_COUNT = 6
 # Aggregates take as long to build as to encode, so the next page is built meanwhile.
@@ -81,7 +74,9 @@ class DeliveryService:
         self._annotation_log = DocumentHandle(context, "annotations", AnnotationLog)
         self._indexed_log, self._annotation_index = AnnotationLog(), AnnotationIndex()
         self._indexed_catalog = self._catalog
-        self._stream_count = 0
+        self.follow_stream = StreamFollower(
+            context, self.stream_workers, self.get_catalog, self.get_annotations
+        ).follow_stream
         self.shared_streams = SharedStreams(self.follow_stream)
         self._catalog_lock = asyncio.Lock()
         scheduler = ReadScheduler(context, data_plane, self.query_workers, self.large_query_workers)
@@ -130,60 +125,6 @@ class DeliveryService:
         await self._annotation_log.update_value(
             lambda log: AnnotationLog(annotations=edit(log.upgrade_entries(catalog)))
         )
-
-    async def follow_stream(
-        self, cursor: Cursor, schema: pa.Schema = READING_SCHEMA
-    ) -> AsyncGenerator[CheckpointedBatch, None]:
-        """Yield the readings after `cursor` indefinitely.
-
-        The first batch is empty, and waits only for the nodes that must resolve a position
-        LATEST. An idle stream has an empty batch per second. `schema` can be `PACKED_SCHEMA`.
-        """
-        unavailable_links: set[str] = set()
-        previous: OrderedStream | None = None
-        request_time, is_new_request = time.monotonic(), cursor.request_second is None
-        if cursor.request_second is None:
-            cursor = replace(cursor, request_second=int(time.time()))
-        else:
-            request_time -= max(time.time() - cursor.request_second, 0)
-        while True:
-            catalog = await self.get_catalog()
-            stream = await self.stream_workers.run_function(OrderedStream, cursor, catalog)
-            if previous:
-                stream.copy_waiting_sensors(previous)
-            previous = stream
-            if is_new_request:
-                await resolve_latest_positions(self._context, stream)
-            is_new_request, unresolved_links = False, stream.list_unresolved_links()
-            unavailable_links = {
-                link
-                for link in stream.links
-                if link in unavailable_links or link not in self._context.owners
-            }.union(unresolved_links)
-            readings = stream.apply_deltas({}, RowOptions(schema))
-            checkpoint = stream.build_checkpoint(unavailable_links)
-            yield CheckpointedBatch(readings, checkpoint, stream.count_positions())
-            with closing(OwnerPoller(self._context, stream)) as poller, self._count_stream():
-                poller.unavailable_links = unavailable_links
-                heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
-                while catalog is await self.get_catalog():
-                    deltas = await poller.fetch_deltas(heartbeat_at, self._stream_count)
-                    if late_links := deltas.keys() & unresolved_links:
-                        # The link may have been collected while this node could not reach it.
-                        rewind_seconds = math.ceil(time.monotonic() - request_time)
-                        rewind_seconds += 2 * self._context.configuration.max_age
-                        for link in late_links:
-                            start = max(deltas[link].link_second - rewind_seconds, MIN_SECOND)
-                            stream.resolve_positions(link, deltas[link], start)
-                        # A new stream finds the installation that has each of these positions.
-                        break
-                    options = RowOptions(schema, annotations=self.get_annotations())
-                    readings = stream.apply_deltas(deltas, options)
-                    if readings.num_rows or time.monotonic() >= heartbeat_at:
-                        heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
-                        checkpoint = stream.build_checkpoint(poller.unavailable_links)
-                        yield CheckpointedBatch(readings, checkpoint)
-            cursor = stream.get_cursor()
 
     async def plan_query(
         self,
@@ -259,14 +200,6 @@ class DeliveryService:
                 yield builds.popleft().result()
         finally:
             calls.discard_tasks([*builds, *(task for _, tasks in reads for task in tasks.values())])
-
-    @contextmanager
-    def _count_stream(self) -> Iterator[None]:
-        self._stream_count += 1
-        try:
-            yield
-        finally:
-            self._stream_count -= 1
 
     def _request_page(self, plan: QueryPlan, page: Page) -> dict[str, asyncio.Task[bytes]]:
         async def read_spans(request: ReadRequest) -> bytes:
