@@ -594,3 +594,23 @@ def test_last_cell_of_a_campbell_table_is_kept_if_it_is_complete(
     )
     (series,) = import_series(text)
     assert series.get(SECOND) == (float(last) if is_kept else None)
+
+
+@pytest.mark.parametrize("anchors", [[7, 12], [31, 7, 12], [1, 1, 1, 2, 2, 2], [12] * 30 + [7] * 9])
+@pytest.mark.parametrize("header", ["Anchor,Load", "Dren,Vann"])
+@pytest.mark.parametrize("fraction", [0, 0.5])
+def test_integers_that_have_one_period_each_need_an_option(
+    import_series, anchors, header, fraction
+):
+    name = header.partition(",")[0]
+    rows = [(anchor, 400 + index % 3 + fraction) for index, anchor in enumerate(anchors)]
+    text = format_table(header, rows)
+    with pytest.raises(InvalidInputError, match=f"--sensor-column {name} if it is, --include"):
+        import_series(text)
+    series = import_series(text, sensor_columns=(name,), interval=60)
+    assert list(map(len, series)) == [anchors.count(each) for each in dict.fromkeys(anchors)]
+
+
+@pytest.mark.parametrize("name", ["Level", "Rain total", "P1", "RH", "Vann (cm)"])
+def test_rising_integers_under_the_name_of_a_quantity_need_no_option(import_series, name):
+    assert len(import_series(format_table(f"{name},b", [(7, 1.5), (8, 2.5), (9, 3.5)]))) == 2

@@ -16,7 +16,7 @@ from rokstad.formats.scenario import load_scenario
 from rokstad.importer.conversion import import_recordings
 from rokstad.importer.error_bounds import propose_error_bound
 from rokstad.importer.options import ConflictPolicy, DecimalSeparator, ImportOptions
-from rokstad.importer.text_table import read_text_tables
+from rokstad.importer.text_table import iterate_text_chunks
 from rokstad.simulation.simulate import simulate_scenario
 from rokstad.simulation.synthetic.generator import generate_scenario
 from rokstad.simulation.synthetic.settings import FieldSettings
@@ -563,11 +563,11 @@ def test_regular_files_are_read_like_irregular_ones(tmp_path_factory, preamble, 
         rows = format_rows("10:00,1", "10:01," + "".join(pieces), "10:02,3")
         path.write_bytes((preamble + rows + ending).encode())
         try:
-            tables = read_text_tables(path, ImportOptions())
+            tables = list(iterate_text_chunks(path, ImportOptions(), lambda _: None))
         except InvalidInputError as error:
             return str(error)
         cells = [column.cells.to_pylist() for table in tables for column in table.columns]
-        return cells, [(table.line_numbers.tolist(), table.notes) for table in tables]
+        return cells, [(table.line_numbers.tolist(), table.info.notes) for table in tables]
 
     # A last line of one space makes the file irregular, and changes nothing else.
     assert read_cells("") == read_cells(" ")

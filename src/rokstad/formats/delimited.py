@@ -3,10 +3,10 @@
 import csv
 import re
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from itertools import compress, islice
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TextIO
 
 from rokstad.errors import InvalidInputError
 
@@ -56,30 +56,16 @@ class UnterminatedRow(Row):
 
 def iterate_rows(path: Path, delimiter: str, encoding: str = DEFAULT_ENCODING) -> Iterator[Row]:
     """Yield each row that has a non-blank cell."""
-    csv.field_size_limit(MAX_CELL_LENGTH)
-    line_number = 1
-    is_terminated = True
+    with open_text(path, encoding) as file:
+        yield from parse_rows(path, file, delimiter)
 
-    def iterate_lines(file: Iterable[str]) -> Iterator[str]:
-        nonlocal is_terminated
-        for number, line in enumerate(file, 1):
-            is_terminated = line.endswith(("\n", "\r"))
-            yield line.lstrip(BYTE_ORDER_MARK) if number == line_number else line
-        # The lenient parser would take the rest of the file as the content of an open quote.
-        yield _END_MARKER
 
+@contextmanager
+def open_text(path: Path, encoding: str) -> Iterator[TextIO]:
+    """Open a file whose lines keep their endings. Errors in reading it name `path`."""
     try:
         with path.open(encoding=encoding, newline="") as file:
-            reader = csv.reader(iterate_lines(file), delimiter=delimiter)
-            for cells in reader:
-                if cells == [_END_MARKER]:
-                    return
-                if cells and cells[-1].endswith(_END_MARKER):
-                    is_truncated = not is_terminated and reader.line_num == line_number + 1
-                    raise UnclosedQuoteError(path, line_number, is_truncated_line=is_truncated)
-                if any(map(str.strip, cells)):
-                    yield (Row if is_terminated else UnterminatedRow)(line_number, cells)
-                line_number = reader.line_num + 1
+            yield file
     except OSError as error:
         raise InvalidInputError(f"{path}: cannot read the file: {error.strerror}") from error
     except UnicodeError as error:
@@ -87,6 +73,36 @@ def iterate_rows(path: Path, delimiter: str, encoding: str = DEFAULT_ENCODING) -
             f"{path}: the file is not {encoding.removesuffix('-sig')} text ({error}); "
             'save it as "CSV UTF-8"'
         ) from error
+
+
+def parse_rows(
+    path: Path, lines: Iterable[str], delimiter: str, first_line_number: int = 1
+) -> Iterator[Row]:
+    """Yield each row of `lines`, the rest of the file `path`, that has a non-blank cell."""
+    csv.field_size_limit(MAX_CELL_LENGTH)
+    line_number = first_line_number
+    is_terminated = True
+
+    def iterate_lines() -> Iterator[str]:
+        nonlocal is_terminated
+        for number, line in enumerate(lines, first_line_number):
+            is_terminated = line.endswith(("\n", "\r"))
+            yield line.lstrip(BYTE_ORDER_MARK) if number == line_number else line
+        # The lenient parser would take the rest of the file as the content of an open quote.
+        yield _END_MARKER
+
+    reader = csv.reader(iterate_lines(), delimiter=delimiter)
+    try:
+        for cells in reader:
+            if cells == [_END_MARKER]:
+                return
+            next_line_number = first_line_number + reader.line_num
+            if cells and cells[-1].endswith(_END_MARKER):
+                is_truncated = not is_terminated and next_line_number == line_number + 2
+                raise UnclosedQuoteError(path, line_number, is_truncated_line=is_truncated)
+            if any(map(str.strip, cells)):
+                yield (Row if is_terminated else UnterminatedRow)(line_number, cells)
+            line_number = next_line_number
     except csv.Error as error:
         raise InvalidInputError(f"{path}: line {line_number}: {error}") from error
 

@@ -3,13 +3,13 @@
 import dataclasses
 import json
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from rokstad.arrays import FloatArray
+from rokstad.arrays import FloatArray, IntArray
 from rokstad.errors import InvalidInputError
 from rokstad.formats.inventory_file import read_inventory
 from rokstad.formats.readings_file import allocate_series
@@ -20,18 +20,14 @@ from rokstad.formats.scenario import (
     write_scenario,
 )
 from rokstad.importer.error_bounds import propose_error_bound
-from rokstad.importer.grid import align_series, infer_interval_seconds, plan_grid
+from rokstad.importer.grid import MAX_CELLS, infer_interval_seconds, plan_grid
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.parquet_table import read_parquet_table
-from rokstad.importer.sensor_ids import group_by_sensor
-from rokstad.importer.series import Series, extract_series
-from rokstad.importer.table import Table, format_names, validate_cell_count
-from rokstad.importer.text_table import read_text_tables
+from rokstad.importer.recordings import Recordings, read_recordings
+from rokstad.importer.samples import SampleStore, Series
+from rokstad.importer.table import format_names
 from rokstad.importer.time_column import format_time
 from rokstad.protocol.inventory import SensorInfo, validate_sensor
 from rokstad.protocol.link import MICROSECONDS
-
-MAX_FILE_BYTES = 1 << 30
 
 
 @dataclasses.dataclass(frozen=True)
@@ -47,40 +43,62 @@ class ImportResult:
     version: int = 1
 
 
+class _RowStore(SampleStore):
+    """Also keeps the times of the rows without a value, which a scenario has too."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.row_times: dict[Series, list[IntArray]] = defaultdict(list)
+        self._cell_count = 0
+
+    def add_rows(
+        self, times: IntArray, line_numbers: IntArray, columns: dict[Series, FloatArray]
+    ) -> None:
+        super().add_rows(times, line_numbers, columns)
+        for series in list(columns)[:1]:
+            self.row_times[series].append(times)
+            self._cell_count += len(times) * len(columns)
+            if self._cell_count > MAX_CELLS:
+                raise InvalidInputError(
+                    f"{series.table.path}: an import holds at most {MAX_CELLS:,} cells, "
+                    f"got {self._cell_count:,} or more; `rokstad load` has no limit"
+                )
+
+
 def import_recordings(
-    paths: Iterable[Path], output_directory: Path, options: ImportOptions
+    paths: Sequence[Path],
+    output_directory: Path,
+    options: ImportOptions,
+    report_progress: Callable[[float], None] = lambda _: None,
 ) -> ImportResult:
     """Write a scenario with a row for each sampling interval, or each second, of the files."""
-    settings = ScenarioSettings()
-    tables: list[Table] = []
-    series: list[Series] = []
-    value_count = 0
-    for path in paths:
-        _validate_input(path, output_directory, settings)
-        is_parquet = path.suffix.lower() in (".parquet", ".parq", ".pq")
-        for table in [read_parquet_table(path)] if is_parquet else read_text_tables(path, options):
-            tables.append(table)
-            if not len(table.line_numbers):
-                table.notes.append("skipped a table that has no data rows")
-                continue
-            table_series = extract_series(table, options)
-            value_count += sum(len(part.values) for part in table_series)
-            validate_cell_count(path, value_count)
-            series += table_series
-    if not series:
-        raise InvalidInputError(f"{tables[0].path}: the file has no data rows")
-    if options.sensors is not None:
-        _validate_input(options.sensors, output_directory, settings)
-    notes: list[str] = []
-    parts = group_by_sensor(series, options.similar_ids, notes)
+    for path in [*paths, *filter(None, [options.sensors])]:
+        _validate_input(path, output_directory)
+    with _RowStore() as store:
+        recordings = read_recordings(paths, options, store, report_progress)
+        row_times = list(map(np.concatenate, store.row_times.values()))
+        return _write_recordings(recordings, row_times, output_directory, options)
+
+
+def _write_recordings(
+    recordings: Recordings,
+    row_times: list[IntArray],
+    output_directory: Path,
+    options: ImportOptions,
+) -> ImportResult:
+    settings, parts, notes = ScenarioSettings(), recordings.sensors, recordings.notes
     sensors = _create_inventory(parts, options, notes)
-    grid = plan_grid(series, len(sensors), options, notes)
+    grid = plan_grid(recordings, row_times, options)
     report_path = output_directory / IMPORT_REPORT_NAME
     claim_directory(report_path)
     values = allocate_series(output_directory, len(sensors), grid.row_count)
     counts: Counter[str] = Counter()
-    for index, sensor_parts in enumerate(parts.values()):
-        values[index] = align_series(sensor_parts, grid, options.on_conflict, counts)
+    for series, sensor_id in zip(values, parts, strict=True):
+        series[:] = np.nan
+        for rows, row_values in recordings.iterate_readings(
+            sensor_id, counts, start=grid.start, interval=grid.interval
+        ):
+            series[rows] = row_values
     notes += [f"{action}: {count:,}" for action, count in counts.items() if count]
     if options.sensors is None:
         sensors = _propose_error_bounds(sensors, values, notes)
@@ -103,7 +121,7 @@ def import_recordings(
         reading_count=int(np.count_nonzero(~np.isnan(values))),
         start=format_time(grid.start),
         interval_seconds=grid.interval / MICROSECONDS,
-        notes=_merge_notes(tables) + notes,
+        notes=notes,
     )
     write_scenario(
         output_directory, settings, sensors, max(0, round(grid.start / MICROSECONDS)), values
@@ -113,25 +131,10 @@ def import_recordings(
     return result
 
 
-def _merge_notes(tables: list[Table]) -> list[str]:
-    """Return each distinct note once, with the first file that has it."""
-    paths_by_note = defaultdict(list)
-    for table in tables:
-        for note in dict.fromkeys(table.notes):
-            paths_by_note[note].append(table.path)
-    return [
-        f"{first} and {len(others):,} more: {note}" if others else f"{first}: {note}"
-        for note, (first, *others) in paths_by_note.items()
-    ]
-
-
-def _validate_input(path: Path, output_directory: Path, settings: ScenarioSettings) -> None:
-    if not path.is_file():
-        raise InvalidInputError(f"{path}: not an existing regular file")
-    if (size := path.stat().st_size) > MAX_FILE_BYTES:
-        raise InvalidInputError(f"{path}: the limit is {MAX_FILE_BYTES:,} bytes, got {size:,}")
-    for name in (settings.sensors, settings.readings):
-        if (output_directory / name).exists() and path.samefile(output_directory / name):
+def _validate_input(path: Path, output_directory: Path) -> None:
+    settings = ScenarioSettings()
+    for output in (output_directory / settings.sensors, output_directory / settings.readings):
+        if output.exists() and path.exists() and path.samefile(output):
             raise InvalidInputError(f"{path}: the import would overwrite it; change --output")
 
 
@@ -180,7 +183,8 @@ def _set_interval(sensor: SensorInfo, values: FloatArray) -> SensorInfo:
     """Return `sensor` with its recorded interval, unless its inventory declares one."""
     if sensor.interval_seconds > 1:
         return sensor
-    return msgspec.structs.replace(sensor, interval_seconds=infer_interval_seconds(values))
+    interval_seconds = infer_interval_seconds(np.flatnonzero(~np.isnan(values)))
+    return msgspec.structs.replace(sensor, interval_seconds=interval_seconds)
 
 
 def _describe_ranges(sensors: list[SensorInfo], values: FloatArray) -> list[str]:

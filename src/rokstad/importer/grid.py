@@ -1,30 +1,27 @@
 """Alignment of samples to evenly spaced rows. Times are in Unix microseconds."""
 
-import re
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
-from datetime import datetime, tzinfo
 
 import numpy as np
 
-from rokstad.arrays import FloatArray, IntArray
+from rokstad.arrays import IntArray
 from rokstad.errors import InvalidInputError
-from rokstad.importer.options import ConflictPolicy, ImportOptions
-from rokstad.importer.series import Series
-from rokstad.importer.table import MAX_CELLS
-from rokstad.importer.time_column import convert_time, format_time
-from rokstad.importer.zones import parse_timezone
+from rokstad.importer.options import ImportOptions
+from rokstad.importer.recordings import Recordings
+from rokstad.importer.time_column import format_time
 from rokstad.protocol.inventory import MAX_INTERVAL_SECONDS
 from rokstad.protocol.link import MICROSECONDS
 
+# The limit of a scenario, and of its input.
+MAX_CELLS = 100_000_000
 # A grid with more rows than this, of which fewer than 1% have a sample, suggests a clock reset.
 _MAX_SPARSE_ROWS = 100_000
 
 
 @dataclass(frozen=True)
 class Grid:
-    """Row i is at `start + i * interval`. Samples outside `[first_time, last_time]` are omitted."""
+    """Row i is at `start + i * interval`. The samples span `[first_time, last_time]`."""
 
     start: int
     interval: int
@@ -42,18 +39,17 @@ class Grid:
 
 
 def plan_grid(
-    series: Sequence[Series], sensor_count: int, options: ImportOptions, notes: list[str]
+    recordings: Recordings, row_times: Sequence[IntArray], options: ImportOptions
 ) -> Grid:
-    """Return the grid of the most frequently sampled series. Describe its gaps in `notes`."""
-    zones = {zone for part in series for zone in part.table.zones}
-    if options.timezone:
-        zones = {parse_timezone(options.timezone)}
-    lower_bound = _parse_bound("--start", options.start or "1970-01-01T00:00Z", zones)
-    upper_bound = _parse_bound("--end", options.end or "2100-01-01T00:00Z", zones)
-    # The series of a wide table share one array.
+    """Return the grid of the most frequently sampled series. Describe its gaps in the notes.
+
+    `row_times` has the times of each group of rows, also of those without a value.
+    """
+    series = [part for parts in recordings.sensors.values() for part in parts]
+    sensor_count, notes = len(recordings.sensors), recordings.notes
     time_arrays = [
-        _sort_distinct(times[(times >= lower_bound) & (times < upper_bound)])
-        for times in {id(part.times): part.times for part in series}.values()
+        _sort_distinct(times[(times >= recordings.start) & (times < recordings.end)])
+        for times in row_times
     ]
     times = _sort_distinct(np.concatenate(time_arrays))
     if not len(times):
@@ -78,46 +74,11 @@ def plan_grid(
     return _create_second_grid(grid, sensor_count) if options.keep_interval else grid
 
 
-def infer_interval_seconds(values: FloatArray) -> int:
-    """Return the `interval_seconds` of a sensor that has `values` in consecutive seconds."""
-    seconds = np.flatnonzero(~np.isnan(values))
+def infer_interval_seconds(seconds: IntArray) -> int:
+    """Return the `interval_seconds` of a sensor that has readings in the sorted `seconds`."""
     if len(seconds) < 2:
         return 1
     return min(_infer_interval(seconds * MICROSECONDS) // MICROSECONDS, MAX_INTERVAL_SECONDS)
-
-
-def align_series(
-    parts: Sequence[Series], grid: Grid, policy: ConflictPolicy, counts: Counter[str]
-) -> FloatArray:
-    """Return one sensor's value in each row. Count adjusted readings in `counts`, by action."""
-    times = np.concatenate([part.times for part in parts])
-    values = np.concatenate([part.values for part in parts])
-    is_present = ~np.isnan(values)
-    indices = np.flatnonzero(is_present & (times >= grid.first_time) & (times <= grid.last_time))
-    counts["skipped readings outside --start and --end"] += int(is_present.sum()) - len(indices)
-    indices = indices[np.argsort(grid.find_rows(times[indices]), kind="stable")]
-    if policy is ConflictPolicy.LAST:
-        indices = indices[::-1]
-    rows = grid.find_rows(times[indices])
-    is_first = np.diff(rows, prepend=-1) != 0
-    aligned = np.full(grid.row_count, np.nan)
-    aligned[rows[is_first]] = values[indices[is_first]]
-
-    is_conflict = aligned[rows] != values[indices]
-    if policy is ConflictPolicy.ERROR and is_conflict.any():
-        index = int(is_conflict.argmax())
-        first, second = (_describe_sample(parts, item) for item in indices[index - 1 : index + 1])
-        raise InvalidInputError(
-            f"sensor {parts[0].sensor_id!r} has two values for "
-            f"{format_time(grid.start + rows[index] * grid.interval)}: {first} and {second}; "
-            "pass --on-conflict first or last, a shorter --interval, or the logger's --timezone; "
-            "if they are from different sensors, pass --sensor-column"
-        )
-    is_moved = times[indices] != grid.start + rows * grid.interval
-    counts["merged repeated readings"] += int((~is_first & ~is_conflict).sum())
-    counts[f"skipped readings that conflict with the {policy} one"] += int(is_conflict.sum())
-    counts["moved readings to the nearest row"] += int((is_first & is_moved).sum())
-    return aligned
 
 
 def _create_second_grid(recorded: Grid, sensor_count: int) -> Grid:
@@ -130,23 +91,6 @@ def _create_second_grid(recorded: Grid, sensor_count: int) -> Grid:
             f"over {MAX_CELLS:,} cells; import parts, the first with --end {end}"
         )
     return grid
-
-
-def _parse_bound(option: str, text: str, zones: set[tzinfo]) -> int:
-    try:
-        time = datetime.fromisoformat(text)
-    except ValueError as error:
-        raise InvalidInputError(f"{option} must be an ISO 8601 time, got {text!r}") from error
-    # `fromisoformat` accepts any separator, so it reads an offset after a date as a clock time.
-    if re.match(r"(\d{4}-\d\d-\d\d|\d{8})[+-]", text):
-        raise InvalidInputError(f"{option} must have a clock time before its offset, got {text!r}")
-    bounds = {convert_time(time.replace(tzinfo=time.tzinfo or zone)) for zone in zones}
-    if len(bounds) > 1:
-        raise InvalidInputError(
-            f"{option} {text} is ambiguous, because the files have times in several zones; "
-            "add a UTC offset to it, or pass --timezone"
-        )
-    return bounds.pop()
 
 
 def _sort_distinct(times: IntArray) -> IntArray:
@@ -189,12 +133,3 @@ def _check_gaps(grid: Grid, times: IntArray, sensor_count: int, notes: list[str]
             f"{problem}; {description}; select a part with --start and --end, "
             "or pass a longer --interval"
         )
-
-
-def _describe_sample(parts: Sequence[Series], index: int) -> str:
-    """Return the value and origin of sample `index` of the concatenated `parts`."""
-    for part in parts:
-        if index < len(part.rows):
-            break
-        index -= len(part.rows)
-    return f"{part.values[index]} ({part.table.describe_row(part.rows[index])})"

@@ -23,9 +23,9 @@ from rokstad.importer.label_names import (
     split_words,
 )
 from rokstad.importer.mapping import ColumnMapping, Role, format_options
-from rokstad.importer.numbers import MISSING_MARKERS, has_only_integers, is_numeric
+from rokstad.importer.numbers import has_only_integers, is_numeric
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.table import SAMPLED_CELLS, Column, Logger, Table
+from rokstad.importer.table import MISSING_MARKERS, SAMPLED_CELLS, Column, Logger, Table
 
 # The names of a long table's column of readings.
 _VALUE_COLUMNS = ("value", "reading", "measurement")
@@ -56,10 +56,10 @@ def assign_option_roles(mapping: ColumnMapping, options: ImportOptions) -> None:
     for column in table.columns:
         if (name := normalize_column_name(column.name)) in excluded | included:
             mapping.assign_role(column, Role.EXCLUDED if name in excluded else Role.READINGS)
-    line_keys = {key for key, _ in table.logger.labels}
+    line_keys = {key for key, _ in table.info.logger.labels}
     names = [name for name in options.sensor_columns if split_words(name) not in line_keys]
     roles = [(name, Role.LABEL if index else Role.SENSOR) for index, name in enumerate(names)]
-    if table.is_export and not names:
+    if table.info.is_export and not names:
         roles.append((table.columns[0].name, Role.SENSOR))
     for name, role in roles:
         if selected := table.find_column(name):
@@ -125,7 +125,7 @@ def assign_remaining_roles(
         may_be_label = LABEL_NAME_PATTERN.fullmatch(words) or IDENTIFIER_NAME_PATTERN.search(words)
         if _is_empty(column):
             mapping.assign_role(column, Role.EMPTY)
-        elif table.is_export or (
+        elif table.info.is_export or (
             (ANNOTATION_NAME_PATTERN.search(words) or column.name in annotation_names)
             and (not has_values or has_only_integers(table, column))
         ):
@@ -138,7 +138,7 @@ def assign_remaining_roles(
             if not (may_be_label and has_only_integers(table, column)):
                 mapping.assign_role(column, Role.UNSELECTED)
         # The numbers in a Campbell table are the variables of the logger's program.
-        elif table.logger.is_campbell or not (
+        elif table.info.logger.is_campbell or not (
             (value_column and has_sensor)
             or normalize_column_name(column.name) in _SENSOR_COLUMNS
             or ((value_column or may_be_label) and has_only_integers(table, column))
@@ -160,7 +160,7 @@ def assign_remaining_roles(
 
 def build_logger(mapping: ColumnMapping, key: tuple[str, ...]) -> Logger:
     """Return the logger of the series that has the texts `key` in the key columns."""
-    logger = mapping.table.logger
+    logger = mapping.table.info.logger
     columns = mapping.list_columns(Role.LABEL)
     texts = (unicodedata.normalize("NFC", unescape_cell(text)) for text in key[1:])
     values = dict(zip(columns, texts, strict=True))
@@ -188,7 +188,7 @@ def validate_groups(mapping: ColumnMapping, groups: Mapping[tuple[str, ...], Int
             texts[key[0]].add(key[index])
         for key, rows in groups.items():
             is_omitted = not key[index] and (index == 0 or len(texts[key[0]]) > 2)
-            if is_omitted or (DITTO_PATTERN.fullmatch(key[index]) and not table.is_export):
+            if is_omitted or (DITTO_PATTERN.fullmatch(key[index]) and not table.info.is_export):
                 remedy = ", or --exclude the column" if index else ""
                 problem = "does not identify a series" if index else "is not a sensor id"
                 raise table.create_cell_error(
@@ -216,7 +216,7 @@ def _assign_constant_role(
         distinct.indices.take(encoded.indices).to_numpy(),
     )
     # A Campbell logger writes NAN where a text variable has no value. Elsewhere, NA can be a name.
-    markers = set(MISSING_MARKERS) if mapping.table.logger.is_campbell else set()
+    markers = set(MISSING_MARKERS) if mapping.table.info.logger.is_campbell else set()
     is_marker = np.array([text.lower() in markers for text in texts])
     for key, group in groups.items():
         if not len(rows := group[~is_marker[indices[group]]]):

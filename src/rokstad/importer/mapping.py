@@ -2,6 +2,7 @@
 
 import shlex
 from collections import defaultdict
+from collections.abc import Mapping
 from enum import StrEnum
 
 from rokstad.errors import InvalidInputError
@@ -35,12 +36,18 @@ class Role(StrEnum):
 class ColumnMapping:
     """Assigns one role to each column of `table`, and collects the ambiguities."""
 
-    def __init__(self, table: Table) -> None:
+    def __init__(self, table: Table, roles: Mapping[int, Role] | None = None) -> None:
+        """`roles` has those that an earlier chunk has settled, by the index of the column."""
         self.table = table
         # The name and the text of each constant column, by the key of the series.
         self.constants: dict[tuple[str, ...], list[tuple[str, str]]] = defaultdict(list)
-        self._roles: dict[Column, Role] = {}
+        self._roles = {table.columns[index]: role for index, role in (roles or {}).items()}
         self._problems: list[str] = []
+
+    def get_roles(self) -> dict[int, Role]:
+        """Return each role by the index of its column."""
+        columns = enumerate(self.table.columns)
+        return {index: self._roles[column] for index, column in columns if column in self._roles}
 
     def assign_role(self, column: Column, role: Role) -> None:
         """Give `column` its `role`, in place of any earlier one."""

@@ -7,6 +7,8 @@ import re
 from collections.abc import Mapping
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.formats.delimited import normalize_column_name
@@ -18,6 +20,12 @@ from rokstad.importer.table import Column
 
 # These columns repeat in cycles by themselves.
 _CALENDAR_NAME_PATTERN = re.compile(r"\b(second|minute|hour|(week)?day|doy|week|month|quarter)\b")
+# A quantity, a unit, or a tag such as "P1" or "RH": names that a column of ids does not have.
+_READING_NAME_PATTERN = re.compile(
+    r"level|temp|press|head|flow|discharge|seep|leak|rain|precip|snow|humid|moist|wind|speed|angle"
+    r"|direction|volt|batt|current|resist|conduct|turbid|freq|digit|count|raw|puls|strain|stress"
+    r"|load|force|displace|tilt|height|elevation|value|reading|total|signal|rssi|tip|\d|^\w\w?$"
+)
 # In a table with more columns of numbers, ids precede the readings.
 _MAX_NARROW_COLUMN_COUNT = 3
 # The rows of each series that are examined.
@@ -32,11 +40,14 @@ def mark_numbered_sensors(
     groups: Mapping[tuple[str, ...], IntArray],
     times: IntArray,
     options: ImportOptions,
-) -> None:
-    """Mark the columns that behave like ids within one of `groups`, the rows of each series."""
-    table = mapping.table
-    if table.is_export or table.logger.is_campbell:
-        return
+) -> bool:
+    """Mark the columns that behave like ids within one of `groups`, the rows of each series.
+
+    Return whether a column has one id so far, which the next chunk can change.
+    """
+    table, has_one_id = mapping.table, False
+    if table.info.is_export or table.info.logger.is_campbell:
+        return False
     numeric = {*values, *mapping.list_columns(Role.UNSELECTED), *mapping.list_columns(Role.UNNAMED)}
     columns = [column for column in table.columns if column in numeric]
     stated = set(map(normalize_column_name, filter(None, (*options.include, options.value_column))))
@@ -51,6 +62,9 @@ def mark_numbered_sensors(
         texts = table.convert_to_text(column).combine_chunks()
         ids = texts.dictionary_encode().indices.to_numpy()
         is_integer = has_only_integers(table, column)
+        may_be_id = is_integer and not (
+            column.get_unit() or _READING_NAME_PATTERN.search(split_words(column.name) or "0")
+        )
         for key, group in groups.items():
             rows = group[np.argsort(times[group], kind="stable")[:_SAMPLED_ROW_COUNT]]
             numbers = values[column][rows] if column in values else None
@@ -60,15 +74,20 @@ def mark_numbered_sensors(
                 # Another file may have another id. An idle or dead instrument has 0 or no number.
                 if (text := texts[rows[0]].as_py()).lstrip("0").isdecimal():
                     mapping.constants[key].append((column.name, text))
-            elif _behaves_like_ids(ids[rows], numbers, readings, is_integer=is_integer):
+                    has_one_id = True
+            elif _behaves_like_ids(ids[rows], numbers, readings, is_integer=is_integer) or (
+                may_be_id and _has_one_period_each(texts.take(rows))
+            ):
                 keys = [each.name for each in mapping.list_columns(Role.SENSOR)]
                 problem = (
-                    "recurs like the id of one of several sensors; pass "
+                    "may be the id of one of several sensors; pass "
                     f"{format_options('--sensor-column', *keys, column.name)} if it is, "
                     f"{format_options('--include', column.name)} if it has readings, "
                     f"or else {format_options('--exclude', column.name)}"
                 )
-                return mapping.mark_ambiguous(column, problem, rows[0])
+                mapping.mark_ambiguous(column, problem, rows[0])
+                return False
+    return has_one_id
 
 
 def _behaves_like_ids(
@@ -85,6 +104,17 @@ def _behaves_like_ids(
         return is_cyclic and bool(jumping)
     # A value that is converted from a raw count also jumps with it.
     return is_cyclic or any(numbers is None or not _is_monotonic(numbers, each) for each in jumping)
+
+
+def _has_one_period_each(texts: pa.Array) -> bool:
+    """Return whether `texts`, in time order, are ids that never return after another one.
+
+    Nothing else tells such ids from readings. Only 0 and 1 are taken for a switch.
+    """
+    periods = pc.run_end_encode(texts).values.to_pylist()
+    numbers = {text.partition(".")[0] for text in periods}
+    is_numbered = all(map(str.isdecimal, numbers)) and numbers != {"0", "1"}
+    return is_numbered and len(periods) == len(numbers) > 1
 
 
 def _has_complete_rounds(ids: IntArray, id_count: int) -> bool:

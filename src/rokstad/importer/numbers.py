@@ -1,5 +1,6 @@
 """Numbers and missing-value markers as loggers and spreadsheets write them."""
 
+import re
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -7,16 +8,16 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rokstad.arrays import BoolArray, FloatArray
+from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.formats.number_text import DecimalSeparator
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.table import SAMPLED_CELLS, Column, Table
+from rokstad.importer.table import MISSING_MARKERS, Column, Logger, Table
 from rokstad.protocol.validity import ERROR_CODES
 
-# Cells that mean no reading, in lower case.
-MISSING_MARKERS = ("", "nan", "-nan", "na", "n/a", "#n/a", "null", "none", "-", "--")
 # Values that loggers write above their range. Unlike `ERROR_CODES`, they can be measurements.
 OVERFLOW_CODES = (6999.0, 7999.0, 9999.0, 99999.0, 2147483647.0, 9.9e37, 9.91e37)
+# The most common numbers, which need no search of a column.
+_NUMBER_PATTERN = re.compile(r"-?[0-9]+([.,][0-9]+)?\Z")
 _AMBIGUITY_MESSAGE = "is ambiguous; pass --decimal comma or --decimal point"
 
 
@@ -25,8 +26,7 @@ def has_numbers(column: Column) -> bool:
     if not column.is_text:
         predicates = (pa.types.is_floating, pa.types.is_integer, pa.types.is_decimal)
         return any(predicate(column.cells.type) for predicate in predicates)
-    sample = Column(column.name, column.cells[:SAMPLED_CELLS])
-    return any(_match_numbers(sample, each).any() for each in DecimalSeparator) or any(
+    return any(map(_NUMBER_PATTERN.match, column.sample_texts())) or any(
         _match_numbers(_deduplicate_cells(column), each).any() for each in DecimalSeparator
     )
 
@@ -51,11 +51,12 @@ def infer_decimal_separator(table: Table, columns: Sequence[Column]) -> DecimalS
     rules out the alternative.
     """
     text_columns = [column for column in columns if column.is_text]
-    if not any(_match_cells(column, r",|\..*\.").any() for column in text_columns):
+    irregular_columns = (column for column in text_columns if column.plain_values is None)
+    if not any(_match_cells(column, r",|\..*\.").any() for column in irregular_columns):
         _validate_decimal_points(table, text_columns)
         return DecimalSeparator.POINT
     has_point = (pc.any(pc.match_substring(each.cells, ".")).as_py() for each in columns)
-    if table.is_export and table.delimiter == ";" and not any(has_point):
+    if table.info.is_export and table.info.delimiter == ";" and not any(has_point):
         return DecimalSeparator.COMMA
     matches = {
         column: {separator: _match_numbers(column, separator) for separator in DecimalSeparator}
@@ -76,7 +77,7 @@ def infer_decimal_separator(table: Table, columns: Sequence[Column]) -> DecimalS
                 )
             raise table.create_cell_error(column, int(is_grouped.argmax()), problem)
     if separator is DecimalSeparator.COMMA:
-        table.notes.append("read numbers with a decimal comma")
+        table.info.add_note("read numbers with a decimal comma")
     else:
         _validate_decimal_points(table, text_columns)
     return separator
@@ -101,6 +102,8 @@ def parse_values(
             for code in OVERFLOW_CODES:
                 values = np.where(values == float(np.float32(code)), code, values)
         return values
+    if separator is DecimalSeparator.POINT and column.plain_values is not None:
+        return np.where(is_used, column.plain_values, np.nan)
     is_number = is_used & _match_numbers(column, separator)
     is_invalid = is_used & ~_match_markers(column, options) & ~is_number
     if is_invalid.any():
@@ -117,37 +120,41 @@ def parse_values(
     return np.array(cells.cast(pa.float64()))
 
 
-def list_sentinels(table: Table, values: FloatArray, options: ImportOptions) -> list[float]:
-    """Return the numbers that denote a missing value in a column with `values`."""
-    sentinels = [] if options.keep_sentinels else [*ERROR_CODES, *_list_overflows(table, values)]
+def list_error_codes(options: ImportOptions) -> list[float]:
+    """Return the numbers that denote a missing value in any column."""
+    codes = [] if options.keep_sentinels else list(ERROR_CODES)
     for marker in options.missing:
         with suppress(ValueError):
-            sentinels.append(float(marker.replace(",", ".")))
-    return sentinels
+            codes.append(float(marker.replace(",", ".")))
+    return codes
 
 
-def _list_overflows(table: Table, values: FloatArray) -> list[float]:
-    """Return the overflow codes that are outside the range of the column's other values.
+def list_overflow_codes(logger: Logger, maximum: float, options: ImportOptions) -> list[float]:
+    """Return those that do so in a column whose other values do not exceed `maximum`.
 
     A Campbell logger saturates at its code. Elsewhere, a code must be twice every other value.
     """
-    is_measurement = np.isfinite(values) & ~np.isin(values, OVERFLOW_CODES)
-    maximum = values.max(where=is_measurement, initial=0)
-    if table.logger.is_campbell:
+    if options.keep_sentinels:
+        return []
+    if logger.is_campbell:
         return [-np.inf, np.inf, *(code for code in OVERFLOW_CODES if code > maximum)]
     return [code for code in OVERFLOW_CODES if code / 2 > maximum]
 
 
+def find_separators(column: Column) -> IntArray:
+    """Return the rows of `column` whose values can depend on the decimal separator."""
+    return np.flatnonzero(_match_cells(column, "[.,]") if column.is_text else [])
+
+
 def _validate_decimal_points(table: Table, columns: Sequence[Column]) -> None:
     """Refuse a column such as 999 and 1.000, unless a cell shows that the point is decimal."""
-    if table.delimiter in (None, ",") or table.is_export:
+    if table.info.delimiter in (None, ",") or table.info.is_export:
         return
-    is_point_number = {each: _match_numbers(each, DecimalSeparator.POINT) for each in columns}
-    if any(
-        (is_number & ~_match_numbers(column, DecimalSeparator.COMMA)).any()
-        for column, is_number in is_point_number.items()
-    ):
-        return
+    is_point_number = {}
+    for column in columns:
+        is_point_number[column] = _match_numbers(column, DecimalSeparator.POINT)
+        if (is_point_number[column] & ~_match_numbers(column, DecimalSeparator.COMMA)).any():
+            return
     for column, is_number in is_point_number.items():
         is_grouped = is_number & _match_cells(column, r"\.")
         if is_grouped.any() and _match_cells(column, r"^\D?[1-9]\d{0,2}$").any():

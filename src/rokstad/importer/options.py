@@ -56,6 +56,8 @@ class ImportOptions:
     end: str | None = None
     sensors: Path | None = None
     link_size: int = 300
+    # Not an option: a scenario begins in 1970 or later, and a load in 1900.
+    first_year: int = 1970
 
     def __post_init__(self) -> None:
         try:

@@ -3,7 +3,7 @@
 import re
 import unicodedata
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from itertools import pairwise
 
 import numpy as np
@@ -11,7 +11,7 @@ import numpy as np
 from rokstad.errors import InvalidInputError
 from rokstad.importer.mapping import format_options
 from rokstad.importer.options import SpellingPolicy
-from rokstad.importer.series import Series
+from rokstad.importer.samples import SampleStore, Series
 from rokstad.importer.table import format_names
 
 _SEPARATOR_PATTERN = re.compile(r"[\s_.,:;/()\[\]#\u2010-\u2015-]+")
@@ -19,25 +19,54 @@ _SEPARATOR_PATTERN = re.compile(r"[\s_.,:;/()\[\]#\u2010-\u2015-]+")
 _DIGIT_SEPARATOR_PATTERN = re.compile(rf"(?<=\d){_SEPARATOR_PATTERN.pattern}(?=\d)")
 
 
+def name_series(series: list[Series], known_ids: Container[str] | None = None) -> list[str]:
+    """Return the name of each series, after its station where that is needed.
+
+    In a scenario, that is where the files have several stations. With the `known_ids` of a
+    cluster, a name must not depend on the other files, so it has its station unless it is known
+    without one and no other station has it.
+    """
+    stations = defaultdict(set)
+    for part in series:
+        stations[part.sensor_id].add(part.logger.station)
+    has_several_stations = len(set().union(*stations.values()) - {""}) > 1
+
+    def get_name(part: Series) -> str:
+        name, full_name = part.sensor_id, f"{part.logger.station}/{part.sensor_id}"
+        if known_ids is None:
+            needs_station = has_several_stations
+        else:
+            is_shared = len(stations[name] - {""}) > 1
+            needs_station = is_shared or full_name in known_ids or name not in known_ids
+        return full_name if needs_station and part.logger.station else name
+
+    return list(map(get_name, series))
+
+
 def group_by_sensor(
-    series: list[Series], policy: SpellingPolicy, notes: list[str]
+    series: list[Series],
+    names: list[str],
+    policy: SpellingPolicy,
+    notes: list[str],
+    store: SampleStore,
 ) -> dict[str, list[Series]]:
     """Return each sensor's series. One name is one sensor, unless the files show otherwise."""
-    has_several_stations = len({part.logger.station for part in series} - {""}) > 1
     groups = defaultdict(list)
-    for part in series:
-        prefix = f"{part.logger.station}/" if has_several_stations and part.logger.station else ""
-        groups[prefix + part.sensor_id].append(part)
+    for name, part in zip(names, series, strict=True):
+        groups[name].append(part)
     sensors = _split_groups(groups, _list_distinct_labels, "labels", notes)
     sensors = _split_groups(sensors, lambda parts: [part.unit for part in parts], "units", notes)
-    sensors = _resolve_spellings(sensors, policy, notes)
+    sensors = _resolve_spellings(sensors, policy, notes, store)
     for sensor_id, parts in sensors.items():
         _validate_properties(sensor_id, parts)
     return sensors
 
 
 def _resolve_spellings(
-    sensors: dict[str, list[Series]], policy: SpellingPolicy, notes: list[str]
+    sensors: dict[str, list[Series]],
+    policy: SpellingPolicy,
+    notes: list[str],
+    store: SampleStore,
 ) -> dict[str, list[Series]]:
     """Apply `policy` to each id that may be another spelling of an earlier one."""
     result: dict[str, list[Series]] = {}
@@ -45,7 +74,8 @@ def _resolve_spellings(
     for sensor_id, parts in sensors.items():
         text = unicodedata.normalize("NFKC", sensor_id).casefold()
         similar_ids = spellings[_SEPARATOR_PATTERN.sub("", _DIGIT_SEPARATOR_PATTERN.sub("|", text))]
-        other = next((each for each in similar_ids if not _are_distinct(result[each], parts)), None)
+        others = (each for each in similar_ids if not _are_distinct(result[each], parts, store))
+        other = next(others, None)
         if other is None or policy is SpellingPolicy.SEPARATE:
             if similar_ids:
                 notes.append(
@@ -58,14 +88,16 @@ def _resolve_spellings(
             result[other] = [*result[other], *parts]
         else:
             raise InvalidInputError(
-                f"{parts[0].table.describe_row(parts[0].rows[0])}: {sensor_id!r} may be another "
+                f"{parts[0].describe_origin()}: {sensor_id!r} may be another "
                 f"spelling of {other!r}; pass --similar-ids join if it is, or else --similar-ids "
                 "separate"
             )
     return result
 
 
-def _are_distinct(first_parts: list[Series], second_parts: list[Series]) -> bool:
+def _are_distinct(
+    first_parts: list[Series], second_parts: list[Series], store: SampleStore
+) -> bool:
     """Return whether the files show two sensors: by their units, or by two values at one time."""
     parts = [*first_parts, *second_parts]
     if (
@@ -74,18 +106,17 @@ def _are_distinct(first_parts: list[Series], second_parts: list[Series]) -> bool
     ):
         return True
     # Two columns of one table.
-    if {id(part.times) for part in first_parts} & {id(part.times) for part in second_parts}:
+    first_rows = {(part.table, part.line_number) for part in first_parts}
+    if any((part.table, part.line_number) in first_rows for part in second_parts):
         return True
-    (first_times, first_values), (second_times, second_values) = (
-        (
-            np.concatenate([part.times for part in each]),
-            np.concatenate([part.values for part in each]),
+    for samples in store.iterate_samples(parts):
+        is_first = samples.series_indices < len(first_parts)
+        _, first, second = np.intersect1d(
+            samples.times[is_first], samples.times[~is_first], return_indices=True
         )
-        for each in (first_parts, second_parts)
-    )
-    _, first, second = np.intersect1d(first_times, second_times, return_indices=True)
-    first_values, second_values = first_values[first], second_values[second]
-    return bool(((first_values < second_values) | (first_values > second_values)).any())
+        if (samples.values[is_first][first] != samples.values[~is_first][second]).any():
+            return True
+    return False
 
 
 def _list_distinct_labels(parts: list[Series]) -> list[str]:
@@ -110,7 +141,7 @@ def _validate_properties(sensor_id: str, parts: list[Series]) -> None:
         conflicts = [(a, b) for a, b in pairwise(sorted(by_values, key=len)) if a - b]
         for first, second in conflicts[:1]:
             problems.append(
-                f"{by_values[second].table.describe_row(by_values[second].rows[0])}: "
+                f"{by_values[second].describe_origin()}: "
                 f"{sensor_id!r} with {key!r} {min(second - first)[:60]!r} may be another sensor "
                 f"than with {min(first - second)[:60]!r} in {by_values[first].table.path}; pass "
                 f"{format_options('--sensor-column', key)} if it is, or else "

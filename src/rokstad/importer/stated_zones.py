@@ -53,9 +53,18 @@ def assign_zones(
                 zone_column, int(is_unassigned.argmax()), "is not one time zone; pass --timezone"
             )
         if row_count := int(is_unassigned.sum()):
-            table.notes.append(f"ignored {zone_column.name!r} in {row_count:,} rows without a zone")
+            table.info.add_note(
+                f"ignored {zone_column.name!r} in {row_count:,} rows without a zone"
+            )
     if is_unassigned.any():
         zone = _select_table_zone(mapping, options)
+        if table.info.default_zone not in (None, zone):
+            raise InvalidInputError(
+                f"{table.info.describe_line(table.line_numbers[0])}: text below this line states "
+                f"the zone {zone} for times that were read in {table.info.default_zone}; pass it "
+                "as --timezone, or move that text above the header"
+            )
+        table.info.default_zone = zone
         assignments.append((zone, is_unassigned))
     return assignments
 
@@ -68,12 +77,12 @@ def _select_table_zone(mapping: ColumnMapping, options: ImportOptions) -> tzinfo
     texts = " and ".join(repr(text[:80]) for text in dict.fromkeys(statements.values()))
     if len(statements) == 1 and (zone := next(iter(statements))):
         precedence = ", which overrides --timezone" if options.timezone else ""
-        table.notes.append(f"read times in the zone {zone} from {texts}{precedence}")
+        table.info.add_note(f"read times in the zone {zone} from {texts}{precedence}")
         return zone
     if options.timezone is None:
         if statements:
             raise InvalidInputError(
-                f"{table.path}: the time zone in {texts} is ambiguous; pass --timezone"
+                f"{table.info.path}: the time zone in {texts} is ambiguous; pass --timezone"
             )
         for column in mapping.list_columns(None):
             cells = set(column.sample_texts()) - ORDINARY_WORDS
@@ -81,5 +90,5 @@ def _select_table_zone(mapping: ColumnMapping, options: ImportOptions) -> tzinfo
                 raise table.create_cell_error(
                     column, 0, "may be a time zone; pass --timezone, or name the column 'timezone'"
                 )
-        table.notes.append("read times without a zone as UTC; --timezone selects another zone")
+        table.info.add_note("read times without a zone as UTC; --timezone selects another zone")
     return parse_timezone(options.timezone)

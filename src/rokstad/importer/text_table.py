@@ -1,9 +1,8 @@
 """Reading of TOA5 and CSV recordings. A file has one table for each distinct header."""
 
 import re
-from array import array
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Generator, Iterator
 from copy import copy
 from itertools import chain, islice, takewhile, tee
 from pathlib import Path
@@ -11,28 +10,30 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from pyarrow import csv
 
+from rokstad.arrays import IntArray
 from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import (
-    BYTE_ORDER_MARK,
-    DEFAULT_ENCODING,
     Row,
     UnclosedQuoteError,
     UnterminatedRow,
-    iterate_rows,
+    open_text,
+    parse_rows,
     validate_quotes,
 )
 from rokstad.importer.numbers import has_numbers
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.table import (
+    MAX_LISTED_NAMES,
     SAMPLED_CELLS,
     Column,
     Table,
+    TableInfo,
     format_names,
+    get_chunk_row_count,
     is_export_header,
-    validate_cell_count,
 )
+from rokstad.importer.text_blocks import LineBuffer, parse_block
 from rokstad.importer.text_header import (
     NUMBER_PATTERN,
     Header,
@@ -58,6 +59,8 @@ _TIME_START_PATTERN = re.compile(r"^([A-Za-z]{3,9} )?[0-9]([^ ]*$|.*[^0-9][0-9])
 _READING_PATTERN = re.compile(r"[^\w\s]*\d[\d\s.,']*(e\W?\d+)?", re.IGNORECASE)
 # The rows below a header that are searched for its units and its first record.
 _MAX_SUBHEADER_ROWS = 20
+# The rows without a time that are held, since a header may follow them.
+_MAX_HELD_ROWS = 1000
 # The note for a line that a power failure or an interrupted copy left incomplete.
 _TRUNCATED_ROW_NOTE = "skipped a truncated row"
 
@@ -65,20 +68,27 @@ _TRUNCATED_ROW_NOTE = "skipped a truncated row"
 class _TableBuilder:
     """Collects the rows below one header, and its repetitions, as columns."""
 
-    def __init__(self, path: Path, delimiter: str, header: Header, options: ImportOptions) -> None:
+    def __init__(self, info: TableInfo, header: Header, options: ImportOptions) -> None:
         self.header = header
-        self._path, self._delimiter, self._options = path, delimiter, options
+        self.row_count = 0
+        self.chunk_row_count = get_chunk_row_count(len(header.names))
+        self._info, self._path, self._options = info, info.path, options
         self._noted_lines: dict[str, list[int]] = defaultdict(list)
+        self._note_counts = Counter[str]()
         self._comments: list[Row] = []
-        self._line_numbers = array("q")
-        self._chunks: list[list[pa.Array]] = [[] for _ in header.names]
-        self._batch: list[list[str]] = []
+        self._line_numbers: list[IntArray] = [np.empty(0, np.int64)]
+        self._arrays: list[list[pa.Array]] = [[] for _ in header.names]
+        self._batch: list[Row] = []
         self._shortest_row: Row | None = None
+        # The number of columns up to the last one that has had a number.
+        self._numeric_width = 0
         for action, line_number in header.notes:
             self.add_note(action, line_number)
 
     def add_note(self, action: str, line_number: int) -> None:
-        self._noted_lines[action].append(line_number)
+        self._note_counts[action] += 1
+        if self._note_counts[action] <= MAX_LISTED_NAMES:
+            self._noted_lines[action].append(line_number)
 
     def add_record(self, row: Row) -> None:
         column_count, cells = len(self.header.names), row.cells
@@ -103,8 +113,9 @@ class _TableBuilder:
                 row.line_number,
             )
             cells = cells[:-1]
-        self._line_numbers.append(row.line_number)
-        self._batch.append(cells[:column_count] + [""] * (column_count - len(cells)))
+        self.row_count += 1
+        cells = cells[:column_count] + [""] * (column_count - len(cells))
+        self._batch.append(Row(row.line_number, cells))
         if len(self._batch) >= max(64, _BATCH_CELLS // column_count):
             self._flush_batch()
         return None
@@ -137,36 +148,50 @@ class _TableBuilder:
     def add_columns(self, first_line_number: int, columns: list[pa.ChunkedArray]) -> None:
         """Add complete records from consecutive lines."""
         self._flush_batch()
-        self._line_numbers.extend(range(first_line_number, first_line_number + len(columns[0])))
-        for chunks, column in zip(self._chunks, columns, strict=True):
-            chunks += column.chunks
+        self.row_count += len(columns[0])
+        self._line_numbers.append(first_line_number + np.arange(len(columns[0])))
+        for arrays, column in zip(self._arrays, columns, strict=True):
+            arrays += column.chunks
 
-    def build_table(self) -> Table:
+    def take_chunk(self, *, is_last: bool) -> Table:
+        """Remove the collected rows, except some for a last chunk, which is thus never empty."""
         self._flush_batch()
-        cells = (pa.chunked_array(chunks, pa.string()) for chunks in self._chunks)
-        columns = list(map(Column, self.header.names, cells, self.header.units))
+        row_count = self.row_count - (0 if is_last else SAMPLED_CELLS)
+        line_numbers, columns = np.concatenate(self._line_numbers), []
+        for arrays, name, unit in zip(
+            self._arrays, self.header.names, self.header.units, strict=True
+        ):
+            cells = pa.chunked_array(arrays, pa.string())
+            columns.append(Column(name, cells[:row_count], unit))
+            arrays[:] = [] if is_last else [pa.concat_arrays(cells[row_count:].chunks)]
+        self._line_numbers = [line_numbers[row_count:].copy()]
+        self.row_count -= row_count
+        if self._shortest_row or not is_last:
+            self._validate_short_rows(columns)
+        if is_last:
+            self._info.notes[:0] = [
+                f"{note} on line {format_names(lines, self._note_counts[note])}"
+                for note, lines in self._noted_lines.items()
+            ]
+        comments = [*self.header.zone_lines, *join_labels(self._comments)]
+        return Table(self._info, columns, line_numbers[:row_count], comments, is_last)
+
+    def _validate_short_rows(self, columns: list[Column]) -> None:
+        widths = range(len(columns), self._numeric_width, -1)
+        numeric_widths = (width for width in widths if has_numbers(columns[width - 1]))
+        self._numeric_width = next(numeric_widths, self._numeric_width)
         row = None if self._options.pad_short_rows else self._shortest_row
-        if row and any(map(has_numbers, columns[len(row.cells) :])):
+        if row and len(row.cells) < self._numeric_width:
             raise InvalidInputError(
                 f"{self._path}: line {row.line_number}: the row has {len(row.cells)} of "
                 f"{len(columns)} cells, and any reading may be the absent one; add a header above "
                 "it, or pass --pad-short-rows if short rows lack their last cells"
             )
-        return Table(
-            self._path,
-            columns,
-            np.array(self._line_numbers, np.int64),
-            self._delimiter,
-            self.header.logger,
-            [*self.header.zone_lines, *join_labels(self._comments)],
-            [f"{note} on line {format_names(lines)}" for note, lines in self._noted_lines.items()],
-            is_export_header(self.header.names),
-        )
 
     def _flush_batch(self) -> None:
-        validate_cell_count(self._path, len(self._line_numbers) * len(self._chunks))
-        for index, cells in enumerate(zip(*self._batch, strict=True)):
-            self._chunks[index].append(pa.array(cells, pa.string()))
+        self._line_numbers.append(np.array([row.line_number for row in self._batch], np.int64))
+        for index, cells in enumerate(zip(*(row.cells for row in self._batch), strict=True)):
+            self._arrays[index].append(pa.array(cells, pa.string()))
         self._batch = []
 
     def _may_be_truncated(self, cell: str) -> bool:
@@ -178,7 +203,7 @@ class _TableBuilder:
         if not cell:
             return False
         self._flush_batch()
-        cells = pa.chunked_array(self._chunks[-1], pa.string())[-SAMPLED_CELLS:].to_pylist()
+        cells = pa.chunked_array(self._arrays[-1], pa.string())[-SAMPLED_CELLS:].to_pylist()
         if not self.header.logger.is_campbell:
             return len(cell) < min(map(len, filter(NUMBER_PATTERN.fullmatch, cells)), default=0)
         numbers = list(filter(_READING_PATTERN.fullmatch, cells))
@@ -192,32 +217,47 @@ class _TableBuilder:
 class _TextReader:
     """Splits the rows of a file at its headers."""
 
-    def __init__(self, path: Path, options: ImportOptions) -> None:
-        self._path, self._options = path, options
+    def __init__(self, path: Path, lines: LineBuffer, options: ImportOptions) -> None:
+        self._path, self._lines, self._options = path, lines, options
         self._delimiter, self._header_index = find_header(path, options)
-        (self._rows,) = tee(self._iterate_stripped_rows(), 1)
         self._builders: dict[Header, _TableBuilder] = {}
         self._header: Header | None = None
         self._time_name = ""
-        self._may_be_regular = options.encoding == DEFAULT_ENCODING
+        self._is_export = False
+        # The line after the last block that Arrow could not parse.
+        self._next_block_line_number = 0
         self._truncated_line_number: int | None = None
+        (self._rows,) = tee(self._iterate_stripped_rows(1), 1)
 
-    def read_tables(self) -> list[Table]:
+    def iterate_chunks(self) -> Iterator[Table]:
         header_rows = list(islice(self._rows, self._header_index + 1))
         while header_rows:
-            builder, first_record = self._read_header(header_rows)
-            header_rows = self._read_records(builder, first_record) if first_record else []
+            builder, record = self._read_header(header_rows)
+            yield from self._evict_tables(builder)
+            header_rows = (yield from self._read_records(builder, record)) if record else []
         if self._truncated_line_number:
             builder.add_note(_TRUNCATED_ROW_NOTE, self._truncated_line_number)
-        return [builder.build_table() for builder in self._builders.values()]
+        for builder in self._builders.values():
+            yield builder.take_chunk(is_last=True)
 
-    def _iterate_stripped_rows(self) -> Iterator[Row]:
-        is_export = False
+    def _evict_tables(self, current: _TableBuilder) -> Iterator[Table]:
+        """Yield the rows below the other headers, once they add up to a chunk."""
+        builders = [
+            builder
+            for builder in self._builders.values()
+            if builder is not current and builder.row_count > 2 * SAMPLED_CELLS
+        ]
+        if sum(builder.row_count / builder.chunk_row_count for builder in builders) >= 1:
+            for builder in builders:
+                yield builder.take_chunk(is_last=False)
+
+    def _iterate_stripped_rows(self, first_line_number: int) -> Iterator[Row]:
+        lines = self._lines.iterate_lines(first_line_number)
         try:
-            for row in iterate_rows(self._path, self._delimiter, self._options.encoding):
+            for row in parse_rows(self._path, lines, self._delimiter, first_line_number):
                 stripped = row._replace(cells=list(map(str.strip, row.cells)))
-                is_export = is_export or is_export_header(row.cells)
-                if is_export and any(map(TIMESTAMP_PATTERN.fullmatch, row.cells[1:2])):
+                self._is_export = self._is_export or is_export_header(row.cells)
+                if self._is_export and any(map(TIMESTAMP_PATTERN.fullmatch, row.cells[1:2])):
                     stripped.cells[0] = row.cells[0]
                 elif self._delimiter in "".join(row.cells) and has_data(stripped):
                     validate_quotes(self._path, row, self._delimiter)
@@ -248,9 +288,11 @@ class _TextReader:
         if header in self._builders:
             self._builders[header].add_note("skipped a repeated header", rows[0].line_number)
         else:
-            self._builders[header] = _TableBuilder(
-                self._path, self._delimiter, header, self._options
+            is_export = is_export_header(header.names)
+            info = TableInfo(
+                self._path, len(self._builders), self._delimiter, header.logger, is_export
             )
+            self._builders[header] = _TableBuilder(info, header, self._options)
         return self._builders[header], first_record
 
     def _precedes_units(self, row: Row) -> bool:
@@ -262,33 +304,49 @@ class _TextReader:
                 break
         return False
 
-    def _read_records(self, builder: _TableBuilder, first_record: Row) -> list[Row]:
+    def _read_records(
+        self, builder: _TableBuilder, first_record: Row
+    ) -> Generator[Table, None, list[Row]]:
         """Read up to the next header. Return its rows as far as the names, or none at the end."""
         names = builder.header.names
         time_index = self._find_time_index(names, first_record)
         self._time_name = names[time_index]
-        if self._may_be_regular:
-            self._may_be_regular = False
-            line_number = first_record.line_number
-            columns = _read_regular_rows(self._path, self._delimiter, line_number, names)
-            if columns and _has_only_times(columns[time_index]):
-                builder.add_columns(line_number, columns)
-                return []
         rows_without_time: list[Row] = []
-        for row in chain([first_record], self._rows):
+        row: Row | None = first_record
+        while row:
+            if builder.row_count >= builder.chunk_row_count + SAMPLED_CELLS:
+                yield builder.take_chunk(is_last=False)
+            self._lines.discard_lines(row.line_number)
             cells = row.cells
             if len(cells) > max(1, time_index) and _TIME_START_PATTERN.match(cells[time_index]):
                 builder.add_rows_without_time(rows_without_time, len(cells))
                 rows_without_time.clear()
-                builder.add_record(row)
+                if not self._read_block(builder, row.line_number, time_index):
+                    builder.add_record(row)
             elif row is not first_record and self._is_header(row):
                 records, preamble = _split_preamble(rows_without_time, len(names))
                 builder.add_rows_without_time(records)
                 return [*preamble, row]
             else:
                 rows_without_time.append(row)
+                if len(rows_without_time) > _MAX_HELD_ROWS:
+                    builder.add_rows_without_time([rows_without_time.pop(0)])
+            row = next(self._rows, None)
         builder.add_rows_without_time(rows_without_time)
         return []
+
+    def _read_block(self, builder: _TableBuilder, line_number: int, time_index: int) -> bool:
+        """Read many lines from the given one at once, if each is a complete record."""
+        if line_number < self._next_block_line_number:
+            return False
+        lines = self._lines.get_block(line_number)
+        self._next_block_line_number = line_number + len(lines)
+        columns = parse_block(lines, self._delimiter, builder.header.names)
+        if not (columns and _has_only_times(columns[time_index])):
+            return False
+        builder.add_columns(line_number, columns)
+        (self._rows,) = tee(self._iterate_stripped_rows(self._next_block_line_number), 1)
+        return True
 
     def _find_time_index(self, names: tuple[str, ...], record: Row) -> int:
         ranks = [
@@ -317,9 +375,12 @@ class _TextReader:
         )
 
 
-def read_text_tables(path: Path, options: ImportOptions) -> list[Table]:
-    """Return the columns below each distinct header of the file, as text."""
-    return _TextReader(path, options).read_tables()
+def iterate_text_chunks(
+    path: Path, options: ImportOptions, report_bytes: Callable[[int], None]
+) -> Iterator[Table]:
+    """Yield the chunks of the table below each distinct header of the file, as text."""
+    with open_text(path, options.encoding) as file:
+        yield from _TextReader(path, LineBuffer(file, report_bytes), options).iterate_chunks()
 
 
 def _count_decimals(number: str) -> int:
@@ -337,43 +398,5 @@ def _split_preamble(rows: list[Row], column_count: int) -> tuple[list[Row], list
     return records, rows[len(records) :]
 
 
-def _read_regular_rows(
-    path: Path, delimiter: str, first_line_number: int, header_names: Sequence[str]
-) -> list[pa.ChunkedArray] | None:
-    """Read with Arrow, which is faster, if each line from the given one is a complete row."""
-    names, is_export = list(map(str, range(len(header_names)))), is_export_header(header_names)
-    skipped_count = first_line_number - 1
-    with pa.OSFile(str(path)) as file:
-        file.seek(file.size() - 1)
-        if file.read(1) != b"\n":
-            return None
-        file.seek(0)
-        try:
-            table = csv.read_csv(
-                file,
-                csv.ReadOptions(
-                    use_threads=False,
-                    block_size=16 << 20,
-                    skip_rows=skipped_count,
-                    column_names=names,
-                ),
-                csv.ParseOptions(
-                    delimiter=delimiter, newlines_in_values=True, ignore_empty_lines=False
-                ),
-                csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
-            )
-        except (pa.ArrowInvalid, UnicodeError):
-            return None
-    if any(_has_line_boundary(chunk) for column in table.columns for chunk in column.chunks):
-        return None
-    columns = [pc.utf8_trim_whitespace(column) for column in table.columns]
-    return None if is_export and columns[0] != table.columns[0] else columns
-
-
 def _has_only_times(cells: pa.ChunkedArray) -> bool:
     return bool(pc.all(pc.match_substring_regex(cells, _TIME_START_PATTERN.pattern)).as_py())
-
-
-def _has_line_boundary(cells: pa.StringArray) -> bool:
-    text = bytes(cells.buffers()[2] or b"")
-    return b"\n" in text or b"\r" in text or BYTE_ORDER_MARK.encode() in text

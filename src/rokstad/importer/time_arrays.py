@@ -67,17 +67,18 @@ def parse_timestamps(
     return times, is_local[clock_indices], zones
 
 
-def parse_numeric_times(cells: pa.Array) -> tuple[IntArray, BoolArray]:
+def parse_numeric_times(cells: pa.Array, *, may_be_old: bool = False) -> tuple[IntArray, BoolArray]:
     """Return the times for serial dates or Unix seconds to nanoseconds, and which are local.
 
     The ranges of these are disjoint. The lower bound of Unix times, in 1979, excludes compact dates
-    such as 202401011200.
+    such as 202401011200. Serial dates begin in 1973, or with `may_be_old` in 1920: smaller numbers
+    are more often years or elapsed times.
     """
     is_number = pc.match_substring_regex(cells, r"^\d{1,19}([.,]\d+)?(e\+?\d\d?)?$")
     texts = pc.replace_substring(pc.if_else(is_number, cells, "0"), ",", ".")
     numbers = texts.cast(pa.float64()).to_numpy()
     times = np.full(len(cells), INVALID_TIME)
-    is_serial = (numbers >= 26_665) & (numbers < 73_051)
+    is_serial = (numbers >= (7306 if may_be_old else 26_665)) & (numbers < 73_051)
     times[is_serial] = np.rint((numbers[is_serial] - _SERIAL_DATE_OF_EPOCH) * 86_400) * MICROSECONDS
     for ticks_per_second in (1, 1e3, 1e6, 1e9):
         seconds = numbers / ticks_per_second

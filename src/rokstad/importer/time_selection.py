@@ -46,10 +46,10 @@ _FRACTION_NAME_PATTERNS = {
 }
 
 
-def assign_time_roles(mapping: ColumnMapping, options: ImportOptions) -> Column:
-    """Assign the roles of the time's parts and of all other times. Return the date's column."""
+def assign_time_roles(mapping: ColumnMapping, options: ImportOptions) -> None:
+    """Assign the roles of the time's parts and of all other times."""
     table = mapping.table
-    selected = table.columns[1] if table.is_export else table.find_column(options.time_column)
+    selected = table.columns[1] if table.info.is_export else table.find_column(options.time_column)
     columns = [column for column in mapping.list_columns(None) if column is not selected]
     named = [column for column in columns if TIME_COLUMN_PATTERN.match(column.name)]
     dates = [column for column in named if _has_times(table, column)]
@@ -60,10 +60,10 @@ def assign_time_roles(mapping: ColumnMapping, options: ImportOptions) -> Column:
     elif candidates := [selected] if selected else dates + named:
         date = candidates[0]
     else:
-        raise InvalidInputError(f"{table.path}: found no time column; pass --time-column")
+        raise InvalidInputError(f"{table.info.path}: found no time column; pass --time-column")
     mapping.assign_role(date, Role.TIME)
-    if table.is_export:
-        return date
+    if table.info.is_export:
+        return
     lacks_clock = _lacks_clock(table, date)
     if clock is None and lacks_clock:
         clock = next(filter(_is_clock_column, mapping.list_columns(None)), None)
@@ -78,7 +78,7 @@ def assign_time_roles(mapping: ColumnMapping, options: ImportOptions) -> Column:
             continue
         part = date if has_dates else clock or date
         is_settled = (
-            (part is selected or table.logger.is_campbell)
+            (part is selected or table.info.logger.is_campbell)
             and normalize_column_name(column.name) != normalize_column_name(part.name)
             and (has_dates or not needs_clock)
         )
@@ -86,12 +86,13 @@ def assign_time_roles(mapping: ColumnMapping, options: ImportOptions) -> Column:
             mapping.assign_role(column, Role.OTHER_TIME)
         else:
             _mark_other_time(mapping, column, part, is_clock=needs_clock and not has_dates)
-    return date
 
 
-def join_time_parts(mapping: ColumnMapping, date: Column) -> Column:
-    """Return the date, the clock time and AM or PM as one text column."""
-    table = mapping.table
+def join_time_parts(mapping: ColumnMapping) -> Column:
+    """Return the date, the clock time and AM or PM as one column."""
+    table, (date,) = mapping.table, mapping.list_columns(Role.TIME)
+    if not (mapping.get_column(Role.CLOCK) or mapping.get_column(Role.MERIDIEM)):
+        return date
     name, cells = date.name, table.convert_to_text(date)
     if clock := mapping.get_column(Role.CLOCK):
         dates = format_serial_dates(pc.replace_substring_regex(cells, _MIDNIGHT_PATTERN, ""))
@@ -167,14 +168,14 @@ def _has_times(table: Table, column: Column) -> bool:
 
 def _lacks_clock(table: Table, date: Column) -> bool:
     """Return whether every cell of `date` is a date, or its midnight, that a clock can follow."""
-    cells = table.convert_to_text(date).unique()
-    for part in (cells[:SAMPLED_CELLS], cells):
-        dates = pc.replace_substring_regex(part, _MIDNIGHT_PATTERN, "")
+    for part in (date.cells[:SAMPLED_CELLS], date.cells):
+        cells = table.convert_to_text(Column(date.name, part)).unique()
+        dates = pc.replace_substring_regex(cells, _MIDNIGHT_PATTERN, "")
         if pc.any(pc.match_substring_regex(dates, _TIME_OF_DAY_PATTERN)).as_py():
             return False
     # Under a name such as "Timestamp", midnight is meant.
     is_complete = dates != cells and re.search(r"time|stamp|tid|zeit", date.name.lower())
-    return not (is_complete or table.logger.is_campbell)
+    return not (is_complete or table.info.logger.is_campbell)
 
 
 def _is_clock_column(column: Column) -> bool:

@@ -1,7 +1,7 @@
 """Dates, clock times and time zones as loggers and spreadsheets write them."""
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from datetime import datetime, timedelta
 from functools import lru_cache
 from itertools import islice
@@ -39,14 +39,27 @@ _DATE_FORMATS = (
 _MAX_SAMPLED_DATES = 1000
 
 
-def infer_date_formats(dates: Collection[str]) -> list[str]:
-    """Return the formats that parse the most of `dates`, one for each distinct result."""
+def select_date_formats(dates: Collection[str], candidates: Sequence[str] = ()) -> list[str]:
+    """Return those of the `candidates`, by default of all formats, that parse the most `dates`."""
     sample = list(islice(dates, _MAX_SAMPLED_DATES))
+    formats: list[str] = []
+    min_failure_count = len(sample)
+    for date_format in candidates or _DATE_FORMATS:
+        failures = (date for date in sample if parse_date(date, date_format) is None)
+        failure_count = len(list(islice(failures, min_failure_count + 1)))
+        if failure_count < min_failure_count:
+            formats, min_failure_count = [], failure_count
+        if failure_count == min_failure_count:
+            formats.append(date_format)
+    return formats
+
+
+def list_distinct_formats(dates: Collection[str], date_formats: Sequence[str]) -> list[str]:
+    """Return the first of `date_formats` for each distinct way to read `dates`."""
     formats: dict[tuple[datetime | None, ...], str] = {}
-    for date_format in _DATE_FORMATS:
-        formats.setdefault(tuple(parse_date(date, date_format) for date in sample), date_format)
-    min_failure_count = min(results.count(None) for results in formats)
-    return [formats[results] for results in formats if results.count(None) == min_failure_count]
+    for date_format in date_formats:
+        formats.setdefault(tuple(parse_date(date, date_format) for date in dates), date_format)
+    return list(formats.values())
 
 
 def parse_clock(text: str) -> tuple[timedelta, timedelta | None] | None:
@@ -67,7 +80,7 @@ def parse_clock(text: str) -> tuple[timedelta, timedelta | None] | None:
     return clock, parse_timezone(match["zone"]).utcoffset(None) if match["zone"] else None
 
 
-@lru_cache(maxsize=4096)
+@lru_cache(maxsize=1 << 16)
 def parse_date(text: str, date_format: str) -> datetime | None:
     """Return the midnight of the date in `text`, or None if it is invalid."""
     try:
