@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import httpx
 
 from rokstad.client.probes import NodeProber
+from rokstad.client.transport import Transport
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.net.tls import ReloadingContext
 
@@ -46,7 +47,9 @@ class NodePool:
         self._retry_seconds = retry_seconds
         # Nodes are reached directly, whatever proxy the environment names for the internet.
         self._http = httpx.Client(
-            verify=context, headers={"Authorization": f"Bearer {token}"}, trust_env=False
+            transport=Transport(context),
+            headers={"Authorization": f"Bearer {token}"},
+            trust_env=False,
         )
         self._prober = NodeProber(self._http, self._urls)
 
