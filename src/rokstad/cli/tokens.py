@@ -20,7 +20,7 @@ token_app = typer.Typer(help="Create, list, revoke and reinstate API tokens.", n
 def create_token(
     name: Annotated[str, typer.Argument(help="The holder, as the alarm log will name them.")],
     cluster: ClusterOption,
-    role: Annotated[str, typer.Option(help="viewer, operator or admin.")] = "viewer",
+    role: Annotated[str, typer.Option(help="viewer, recorder, operator or admin.")] = "viewer",
     dams: Annotated[
         list[str] | None,
         typer.Option("--dam", help="Limit it to this dam. Repeatable.", show_default="all"),

@@ -109,15 +109,15 @@ class NodeInfo(msgspec.Struct, frozen=True):
 
 
 class Role(enum.StrEnum):
-    """The privileges of a token. Each role includes those before it."""
+    """The privileges of a token. Every role can read, and an admin has all the others."""
 
     VIEWER = "viewer"
+    RECORDER = "recorder"
     OPERATOR = "operator"
     ADMIN = "admin"
 
     def includes_role(self, required: "Role") -> bool:
-        roles = list(Role)
-        return roles.index(self) >= roles.index(required)
+        return self is Role.ADMIN or required in (self, Role.VIEWER)
 
 
 class Token(msgspec.Struct, frozen=True):

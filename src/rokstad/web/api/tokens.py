@@ -36,7 +36,7 @@ class TokenRequest(msgspec.Struct, forbid_unknown_fields=True):
     """`name` identifies the holder in the logs. `expires_at` is an RFC 3339 time."""
 
     name: Name
-    role: Literal["viewer", "operator", "admin"] = "viewer"
+    role: Literal["viewer", "recorder", "operator", "admin"] = "viewer"
     expires_at: str | None = None
     # An empty list is refused, because it would mean all dams.
     dams: Annotated[list[str], msgspec.Meta(min_length=1, max_length=MAX_TOKEN_DAMS)] | None = None

@@ -195,5 +195,6 @@ def _require_role(role: Role) -> Callable[[Request], Awaitable[Token]]:
 
 
 Viewer = Annotated[Token, Depends(_require_role(Role.VIEWER))]
+Recorder = Annotated[Token, Depends(_require_role(Role.RECORDER))]
 Operator = Annotated[Token, Depends(_require_role(Role.OPERATOR))]
 Admin = Annotated[Token, Depends(_require_role(Role.ADMIN))]

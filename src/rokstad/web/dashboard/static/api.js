@@ -122,4 +122,5 @@ export function requestRefresh() {
 }
 
 export const session = JSON.parse(document.body.dataset.session);
-export const isOperator = session.role !== "viewer";
+export const isOperator = ["operator", "admin"].includes(session.role);
+export const isRecorder = ["recorder", "admin"].includes(session.role);

@@ -22,7 +22,7 @@ import { formatTime } from "../time.js";
 import { createTimeField, readTime } from "../time-fields.js";
 import { listDams } from "./fleet.js";
 
-const ROLES = ["viewer", "operator", "admin"].map((role) => [role, role]);
+const ROLES = ["viewer", "recorder", "operator", "admin"].map((role) => [role, role]);
 
 function formatDams({ dams }) {
   return dams?.join(", ") ?? "All dams";
