@@ -116,7 +116,9 @@ def test_only_a_range_with_a_known_start_and_no_hole_is_fully_covered():
     assert not harness.get_series(SENSORS[1]).is_fully_covered(10, 20)
     assert not series.is_fully_covered(0, 20)
     harness.commit_records("x", SeriesStart(0, 10))
-    assert harness.get_series(SENSORS[0]).is_fully_covered(0, 20)
+    assert harness.get_series(SENSORS[0]).is_fully_covered(10, 20)
+    # Another owner may have stored entries before the first sample.
+    assert not harness.get_series(SENSORS[0]).is_fully_covered(9, 20)
 
 
 def test_query_fails_while_it_depends_on_an_unknown_series_start():

@@ -15,6 +15,7 @@ from rokstad.alarms.settings import AlarmSettingsHandle
 from rokstad.configuration.model import Freshness
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.serving.owned import ServedLinks
+from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.drift.monitor import DriftMonitor
 from rokstad.drift.state import STATE_KEY, Departure, encode_state
 from rokstad.node.alarms.service import AlarmService
@@ -37,7 +38,7 @@ async def run_workers(directory, freshness=Freshness.RECOVERED):
         await services[0].write_records(LINK, [create_block(0, 100, [0, 11, 12])])
         await services[0].write_state(LINK, STATE_KEY, encode_state([Departure(0, 100, 160)]))
         context, data_plane = contexts[1], services[1]
-        delivery = SimpleNamespace(served=ServedLinks(context, data_plane))
+        delivery = SimpleNamespace(served=ServedLinks(context, data_plane, WorkerPool("query", 1)))
         alarms = AlarmService(context, data_plane, delivery)
         drift = DriftService(context, data_plane, delivery, alarms)
         elect_owner(contexts, context.name)

@@ -1,13 +1,14 @@
 """Conversion of symbols and aggregates to Arrow record batches, with no Python code per row."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
-from rokstad.arrays import BoolArray, IntArray
+from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.codec.quantizer import MISSING, reconstruct_runs
 from rokstad.delivery.annotations import AnnotationIndex, AnnotationType
 from rokstad.delivery.grids import SECONDS, Grid
@@ -26,6 +27,8 @@ LOST = MISSING + 2
 
 # (installation, index of the first row in its grid, row count). A reading's index is its second.
 Run = tuple[SensorInfo, int, int]
+# (installation, start, end, the function from a second to the first row at or after it)
+RowSpan = tuple[SensorInfo, int, int, Callable[[int], int]]
 
 _STATE_DICTIONARY = pa.array(STATES)
 
@@ -60,30 +63,58 @@ def build_reading_batch(
     values = reconstruct_runs(symbols, error_bounds, row_counts)
     states = np.zeros(symbols.size, np.int8)
     is_null = symbols >= MISSING
-    if has_nulls := is_null.any():
+    if is_null.any():
         is_null &= symbols <= LOST
         states[is_null] = symbols[is_null] - (MISSING - 1)
+    return finish_reading_batch(
+        _build_key_columns(runs, SECONDS),
+        values,
+        states,
+        is_null,
+        time_errors,
+        options,
+        list_spans=lambda: (
+            (sensor, start, end, shift.__add__) for sensor, start, end, shift in _locate_rows(runs)
+        ),
+        find_invalid=lambda: find_invalid_values(values, sensors, row_counts),
+        list_error_bounds=lambda: np.repeat(np.array(error_bounds, np.float64), row_counts),
+    )
+
+
+def finish_reading_batch(
+    keys: list[pa.Array],
+    values: FloatArray,
+    states: NDArray[np.int8],
+    is_null: BoolArray,
+    time_errors: IntArray | None,
+    options: RowOptions,
+    *,
+    list_spans: Callable[[], Iterable[RowSpan]],
+    find_invalid: Callable[[], BoolArray],
+    list_error_bounds: Callable[[], FloatArray],
+) -> pa.RecordBatch:
+    """Return the rows in one of `options.states`. The functions run only for optional columns."""
     if time_errors is not None:
         time_errors = np.where(is_null, 0, time_errors)
-        states[time_errors > 0] = STATES.index("uncertain")
+        states = np.where(time_errors > 0, np.int8(STATES.index("uncertain")), states)
     columns = [
-        *_build_key_columns(runs, SECONDS),
-        pa.array(values, mask=is_null if has_nulls else None),
+        *keys,
+        pa.array(values, mask=is_null if is_null.any() else None),
         pa.DictionaryArray.from_arrays(pa.array(states), _STATE_DICTIONARY, safe=False),
     ]
     for name in options.schema.names[len(columns) :]:
         if name == "is_invalid":
-            is_invalid = find_invalid_values(values, sensors, row_counts)
-            _mark_flagged_rows(is_invalid, runs, options.annotations)
+            is_invalid = find_invalid()
+            _mark_flagged_rows(is_invalid, list_spans(), options.annotations)
             # Arrow converts Booleans one at a time.
             bits = pa.py_buffer(np.packbits(is_invalid & ~is_null, bitorder="little"))
-            columns.append(pa.Array.from_buffers(pa.bool_(), symbols.size, [None, bits]))
+            columns.append(pa.Array.from_buffers(pa.bool_(), values.size, [None, bits]))
         elif name == "time_error_seconds":
-            columns.append(_build_time_error_column(time_errors, symbols.size))
+            columns.append(_build_time_error_column(time_errors, values.size))
         elif name == "error_bound":
-            columns.append(pa.array(np.repeat(np.array(error_bounds, np.float64), row_counts)))
+            columns.append(pa.array(list_error_bounds()))
         else:
-            columns.append(_build_text_column(runs, name, options.annotations, symbols.size))
+            columns.append(_build_text_column(list_spans(), name, options.annotations, values.size))
     batch = pa.RecordBatch.from_arrays(columns, schema=options.schema)
     if options.states:
         return batch.filter(np.isin(states, [STATES.index(state) for state in options.states]))
@@ -92,13 +123,29 @@ def build_reading_batch(
 
 def build_interval_batch(runs: Sequence[Run], intervals: Intervals, grid: Grid) -> pa.RecordBatch:
     """Return a row per row of `intervals`."""
-    columns = _build_key_columns(runs, grid)
+    return finish_interval_batch(_build_key_columns(runs, grid), intervals)
+
+
+def finish_interval_batch(keys: list[pa.Array], intervals: Intervals) -> pa.RecordBatch:
+    """Return `intervals` with the columns of their sensor ids and timestamps."""
+    columns = keys.copy()
     for column in intervals[:3]:
         is_null = np.isnan(column)
         columns.append(pa.array(column, mask=is_null if is_null.any() else None))
     columns += map(pa.array, intervals[3:-1])
     columns.append(_build_time_error_column(intervals.time_error, intervals.time_error.size))
     return pa.RecordBatch.from_arrays(columns, schema=INTERVAL_SCHEMA)
+
+
+def build_id_column(sensors: Sequence[SensorInfo], row_counts: IntArray) -> pa.Array:
+    """Return the ids of `sensors`, each repeated for its rows."""
+    encoded_ids = pa.array([each.sensor_id for each in sensors], pa.string()).dictionary_encode()
+    indices = (
+        np.zeros(row_counts.sum(), np.int32)
+        if len(encoded_ids.dictionary) == 1
+        else np.repeat(encoded_ids.indices.to_numpy(), row_counts)
+    )
+    return pa.DictionaryArray.from_arrays(pa.array(indices), encoded_ids.dictionary, safe=False)
 
 
 def expand_time_errors(
@@ -123,17 +170,8 @@ def _build_time_error_column(time_errors: IntArray | None, row_count: int) -> pa
 def _build_key_columns(runs: Sequence[Run], grid: Grid) -> list[pa.Array]:
     sensors, first_indices, row_counts = zip(*runs, strict=True)
     counts = np.array(row_counts, np.int64)
-    encoded_ids = pa.array([each.sensor_id for each in sensors], pa.string()).dictionary_encode()
-    indices = (
-        np.zeros(counts.sum(), np.int32)
-        if len(encoded_ids.dictionary) == 1
-        else np.repeat(encoded_ids.indices.to_numpy(), counts)
-    )
     timestamps = grid.list_starts(np.array(first_indices, np.int64), counts, MICROSECONDS)
-    return [
-        pa.DictionaryArray.from_arrays(pa.array(indices), encoded_ids.dictionary, safe=False),
-        pa.array(timestamps, TIMESTAMP_TYPE),
-    ]
+    return [build_id_column(sensors, counts), pa.array(timestamps, TIMESTAMP_TYPE)]
 
 
 def _locate_rows(runs: Sequence[Run]) -> Iterator[tuple[SensorInfo, int, int, int]]:
@@ -144,21 +182,26 @@ def _locate_rows(runs: Sequence[Run]) -> Iterator[tuple[SensorInfo, int, int, in
         offset += row_count
 
 
-def _mark_flagged_rows(mask: BoolArray, runs: Sequence[Run], annotations: AnnotationIndex) -> None:
-    for sensor, start, end, shift in _locate_rows(runs):
+def _mark_flagged_rows(
+    mask: BoolArray, spans: Iterable[RowSpan], annotations: AnnotationIndex
+) -> None:
+    for sensor, start, end, find_row in spans:
         for flag_start, flag_end in annotations.find_flagged_ranges(sensor, start, end):
-            mask[flag_start + shift : flag_end + shift] = True
+            mask[find_row(flag_start) : find_row(flag_end)] = True
 
 
 def _build_text_column(
-    runs: Sequence[Run], annotation_type: AnnotationType, index: AnnotationIndex, row_count: int
+    spans: Iterable[RowSpan],
+    annotation_type: AnnotationType,
+    index: AnnotationIndex,
+    row_count: int,
 ) -> pa.Array:
     """Return the joined texts of the annotations that cover each row, which may be empty."""
     codes, indices = {"": 0}, np.zeros(row_count, np.int32)
-    for sensor, start, end, shift in _locate_rows(runs):
+    for sensor, start, end, find_row in spans:
         matches = index.find_annotations(annotation_type, sensor, start, end)
         edges = {edge for each in matches for edge in (max(start, each.start), min(end, each.end))}
         for first, last in pairwise(sorted(edges)):
             text = "; ".join(each.text for each in matches if each.start <= first < each.end)
-            indices[first + shift : last + shift] = codes.setdefault(text, len(codes))
+            indices[find_row(first) : find_row(last)] = codes.setdefault(text, len(codes))
     return pa.DictionaryArray.from_arrays(pa.array(indices), pa.array(list(codes)), safe=False)

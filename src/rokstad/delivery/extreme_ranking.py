@@ -8,7 +8,7 @@ from rokstad.delivery.extreme_views import ExtremesList, ExtremesOrder, SensorEx
 from rokstad.delivery.extremes import ExtremesReport
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.delivery.views import convert_to_json_float
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, get_radio_link, has_radio
 from rokstad.protocol.ranges import Range
 from rokstad.series.register import get_installed_range
 from rokstad.series.time_errors import convert_time_error
@@ -41,9 +41,15 @@ def rank_extremes(
     for sensor_id, chain in groupby(sensors, key=attrgetter("sensor_id")):
         installations = list(chain)
         last = installations[-1]
-        error_bound = max(each.error_bound for each in installations)
+        error_bound = max(each.error_bound * has_radio(each) for each in installations)
         row = SensorExtremes(
-            sensor_id, last.dam, last.link, last.kind, last.unit, last.position, error_bound
+            sensor_id,
+            last.dam,
+            get_radio_link(last),
+            last.kind,
+            last.unit,
+            last.position,
+            error_bound,
         )
         if all(each.link in reports for each in installations):
             parts = [reports[each.link][each.address] for each in installations]

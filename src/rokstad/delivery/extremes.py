@@ -13,6 +13,7 @@ import numpy as np
 from rokstad.arrays import IntArray
 from rokstad.codec.quantizer import reconstruct_runs, reconstruct_values
 from rokstad.delivery.overview import compute_delay
+from rokstad.protocol.inventory import has_radio
 from rokstad.protocol.ranges import Range, find_gaps, remove_range, subtract_ranges
 from rokstad.protocol.records import Envelope
 from rokstad.protocol.seconds import MAX_SECOND
@@ -87,6 +88,9 @@ class LinkExtremes:
 
     def add_installation(self, series: StoredSeries, flagged: Sequence[Range]) -> None:
         """Include `series`, without the readings of the seconds `flagged`."""
+        report = self._reports[series.sensor.address] = ExtremesReport()
+        if not has_radio(series.sensor):
+            return
         start, end = self._period
         covered = clip_ranges(series.covered, start, end)
         earlier = clip_ranges(series.covered, MIN_SECOND, start)
@@ -96,7 +100,6 @@ class LinkExtremes:
             _Search(series, valid.copy(), is_forward=True),
             _Search(series, valid, is_forward=False),
         )
-        report = self._reports[series.sensor.address] = ExtremesReport()
         if start == MIN_SECOND and series.get_start() is None:
             start = min(series.estimate_start(), self._now - 1)
         # The seconds up to a given end are pending, also if link time has not reached them.

@@ -7,12 +7,14 @@ can be repeated to any later owner. The version is part of the channel names.
 import msgspec
 
 from rokstad.collector.status import LinkStatus, SensorStatus
+from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.grids import Grid
 from rokstad.delivery.radio_paths import PathSummary
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range
+from rokstad.protocol.ranges import Range, add_range
 from rokstad.protocol.records import Block, TimeErrorRange
+from rokstad.series.entry_index import Piece
 
 # (address, start, end)
 Span = tuple[int, int, int]
@@ -82,6 +84,23 @@ class ReadRequest(_Message):
     read_id: int = 0
     is_device_query: bool = False
     branch_id: int | None = None
+    # Unless None, the reply has `delivery.sparse_rows`, as of this revision of the link's entries.
+    entry_revision: int | None = None
+
+    def add_span(self, sensor: SensorInfo, start: int, end: int, flags: AnnotationIndex) -> None:
+        """Ask for the seconds `[start, end)` of `sensor` too."""
+        self.spans.append((sensor.address, start, end))
+        if sensor.address not in self.sensors:
+            self.sensors[sensor.address] = msgspec.structs.replace(
+                sensor,
+                description="",
+                attributes=(),
+                changes=(),
+                sealed_gaps=None,
+                recovered_ranges=(),
+            )
+        for flagged in flags.find_flagged_ranges(sensor, start, end):
+            add_range(self.flagged.setdefault(sensor.address, []), *flagged)
 
 
 class GatherRequest(_Message):
@@ -100,14 +119,21 @@ class GatherRequest(_Message):
     branch_id: int | None = None
     # By link and address: the seconds whose readings extremes omit.
     flagged: dict[str, dict[int, list[Range]]] = {}
-    # For a `ShortRead`: the only address's span from `start` to `end`.
+    # For `SHORT_READ`: the only address's span from `start` to `end`.
     read: ReadRequest | None = None
+    # By link: the revision of its entries that extents are to have, instead of the newest.
+    entry_revisions: dict[str, int] | None = None
 
 
-class ShortRead(_Message):
-    """A link's extents by address, and the reply to a `ReadRequest` of `spans`, if it has any."""
+class LinkExtents(_Message):
+    """By address, the seconds that each have a row, and the pieces of those that have few.
 
-    extents: dict[int, Range]
+    `content` is the reply to a `ReadRequest` of `spans`, if it has any.
+    """
+
+    ranges: dict[int, Range]
+    pieces: dict[int, list[Piece]] = {}
+    entry_revision: int = 0
     spans: list[Span] = []
     content: bytes = b""
 
@@ -133,6 +159,8 @@ class LatestReport(_Message):
     value: float
     age: int
     time_error: int = 0
+    # That of an exact value. None stands for the installation's.
+    error_bound: float | None = None
 
 
 class LinkReport(_Message):

@@ -19,7 +19,7 @@ from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, get_radio_link, is_in_service, is_radio_link
 from rokstad.protocol.sensor_columns import count_in_service
-from rokstad.protocol.validity import find_invalid_values
+from rokstad.protocol.validity import find_invalid_values, get_exact_validity
 from rokstad.series.register import get_installed_range, has_start
 from rokstad.series.stored import GapReport
 from rokstad.series.time_errors import convert_time_error
@@ -147,6 +147,8 @@ def build_latest_list(
     for sensor, is_invalid in zip(reporting, invalid_mask.tolist(), strict=True):
         report = reports[sensor.link][sensor.address]
         value = views.convert_to_json_float(report.value)
+        if report.error_bound is not None:
+            is_invalid = bool(get_exact_validity(sensor).find_invalid(np.array(report.value)))
         flags = annotations.find_annotations("flag", sensor, report.second, report.second + 1)
         delay = compute_delay(newest[sensor.sensor_id], report.age)
         time_error = 0 if value is None else report.time_error
@@ -158,7 +160,7 @@ def build_latest_list(
             report.age,
             is_stale=value is None or _is_late(delay, max_age),
             is_invalid=value is not None and (is_invalid or bool(flags)),
-            error_bound=sensor.error_bound,
+            error_bound=sensor.error_bound if report.error_bound is None else report.error_bound,
             time_error_seconds=views.convert_to_json_float(convert_time_error(time_error)),
         )
     return views.LatestList(list(by_id.values()), _list_unavailable_links(sensors, reports))

@@ -18,6 +18,7 @@ from rokstad.codec.packing import unpack_symbols
 from rokstad.delivery.annotations import Annotation, AnnotationIndex, AnnotationType
 from rokstad.delivery.batches import RowOptions, Run, build_reading_batch, expand_time_errors
 from rokstad.delivery.columns import decode_columns
+from rokstad.delivery.sparse_rows import build_sparse_batch, decode_rows
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import TimeErrorRange
 
@@ -32,6 +33,8 @@ class _Page(msgspec.Struct, array_like=True):
     runs: list[Run]
     replies: Mapping[str, bytes]
     annotations: list[Annotation]
+    # Whether the only reply has the `SparseRows` of `runs`.
+    is_sparse: bool = False
 
 
 class _Blocks(msgspec.Struct, array_like=True):
@@ -55,7 +58,11 @@ def build_batch_from_replies(
 
 
 def pack_readings(
-    runs: Sequence[Run], replies: Mapping[str, bytes], options: RowOptions
+    runs: Sequence[Run],
+    replies: Mapping[str, bytes],
+    options: RowOptions,
+    *,
+    is_sparse: bool = False,
 ) -> pa.RecordBatch:
     """Return the arguments of `build_batch_from_replies` as a batch."""
     # One period for all the runs keeps the order in which the texts of a row are joined.
@@ -68,13 +75,16 @@ def pack_readings(
         for annotation in options.annotations.find_annotations(name, sensor, *period)
     )
     runs = [(replace(run[0], description="", attributes=(), changes=()), *run[1:]) for run in runs]
-    return _build_packed_batch(_Page(runs, replies, list(annotations)))
+    return _build_packed_batch(_Page(runs, replies, list(annotations), is_sparse))
 
 
 def unpack_readings(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
     """Return the rows of a result of `pack_readings`."""
     page = msgspec.msgpack.decode(batch["page"][0].as_buffer(), type=_Page)
     options = RowOptions(schema, annotations=AnnotationIndex(page.annotations))
+    if page.is_sparse:
+        rows = decode_rows(*page.replies.values())
+        return build_sparse_batch([run[0] for run in page.runs], rows, options)
     return build_batch_from_replies(page.runs, page.replies, options)
 
 

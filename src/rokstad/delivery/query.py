@@ -3,18 +3,18 @@
 Rows are ordered by time window, then by sensor, then by time. The archive stores an hour of
 32 sensors as a unit, which an order by sensor alone would decode 32 times.
 The order depends only on `step`, so another node can continue a result after any row.
+The rows of `delivery.entry_pages` precede these.
 """
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import accumulate, chain, compress, groupby
 from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import replace
 
 from rokstad.arrays import IntArray
 from rokstad.delivery.batches import (
@@ -23,17 +23,25 @@ from rokstad.delivery.batches import (
     Run,
     build_interval_batch,
 )
+from rokstad.delivery.entry_pages import (
+    SharedIntervals,
+    SparsePage,
+    SparseSegment,
+    align_segments,
+    iterate_sparse_pages,
+)
 from rokstad.delivery.grids import SECONDS, Grid, find_indices
-from rokstad.delivery.intervals import decode_intervals
-from rokstad.delivery.messages import ReadRequest, ShortRead
+from rokstad.delivery.intervals import Intervals, decode_intervals
+from rokstad.delivery.messages import LinkExtents, ReadRequest
 from rokstad.delivery.packed_readings import build_batch_from_replies, pack_readings
 from rokstad.delivery.schemas import INTERVAL_SCHEMA
 from rokstad.delivery.selection import Catalog, SelectedDevice
 from rokstad.delivery.snapshots import ResultChangedError, Snapshot, encode_snapshot
+from rokstad.delivery.sparse_rows import concatenate_intervals
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo, has_radio
-from rokstad.protocol.ranges import Range, add_range
+from rokstad.protocol.ranges import Range
 from rokstad.series.register import get_installed_range, get_revision
 from rokstad.storage.aggregation import estimate_row_count
 from rokstad.storage.coverage import DAY_SECONDS, expand_runs
@@ -67,6 +75,7 @@ class Page:
     grid: Grid | None
     options: RowOptions
     row_count: int
+    shared_intervals: SharedIntervals = field(default_factory=dict)
 
     def build_requests(self) -> list[ReadRequest]:
         """Return a request per link, with the installations from which the spans were planned."""
@@ -80,19 +89,7 @@ class Page:
                     is_device_query=isinstance(sensor, SelectedDevice),
                     branch_id=sensor.branch_id if isinstance(sensor, SelectedDevice) else None,
                 )
-            request = requests[sensor.link]
-            request.spans.append((sensor.address, start, end))
-            if sensor.address not in request.sensors:
-                request.sensors[sensor.address] = replace(
-                    sensor,
-                    description="",
-                    attributes=(),
-                    changes=(),
-                    sealed_gaps=None,
-                    recovered_ranges=(),
-                )
-            for flagged in self.options.annotations.find_flagged_ranges(sensor, start, end):
-                add_range(request.flagged.setdefault(sensor.address, []), *flagged)
+            requests[sensor.link].add_span(sensor, start, end, self.options.annotations)
         return list(requests.values())
 
     def build_batch(self, replies: Mapping[str, bytes]) -> pa.RecordBatch:
@@ -146,7 +143,26 @@ class Page:
         if [*first_rows, intervals.mean.size] != [0, *ends]:
             order = expand_runs(np.array(first_rows), np.diff(ends, prepend=0), 1)
             intervals = intervals.select_rows(order)
+        if self.shared_intervals:
+            intervals = self._add_shared_intervals(runs, intervals)
         return build_interval_batch(runs, intervals, grid)
+
+    def _add_shared_intervals(self, runs: Sequence[Run], intervals: Intervals) -> Intervals:
+        """Include the entries of each interval in which a sensor's radio readings begin."""
+        rows = accumulate((run[2] for run in runs), initial=0)
+        shared = [
+            (row, sensor, *found)
+            for (sensor, first_index, _), row in zip(runs, rows, strict=False)
+            if (found := self.shared_intervals.get((sensor.sensor_id, first_index)))
+        ]
+        row_count = intervals.mean.size
+        merged = concatenate_intervals([intervals, *(each[3] for each in shared)])
+        for added, (row, sensor, unit, _) in enumerate(shared, row_count):
+            is_mixed = unit != sensor.unit and merged.count_valid(row) and merged.count_valid(added)
+            merged.merge_rows(row, added)
+            if is_mixed:
+                merged.clear_statistics(row)
+        return merged.select_rows(np.arange(row_count))
 
     def _locate_runs(self, grid: Grid) -> Iterator[tuple[Run, slice]]:
         offsets: dict[str, int] = defaultdict(int)
@@ -166,13 +182,21 @@ class QueryPlan:
         requested: Range,
         grid: Grid | None,
         options: RowOptions = DEFAULT_ROW_OPTIONS,
+        replies: Mapping[str, LinkExtents] | None = None,
     ) -> None:
-        """`extents` has the result of `StoredSeries.find_extent`, by link and address."""
+        """`extents` has the result of `StoredSeries.find_extent`, by link and address.
+
+        The owners' `replies` add the entries.
+        """
+        self._replies = replies or {}
+        self.entry_revisions = {
+            link: each.entry_revision for link, each in self._replies.items() if each.entry_revision
+        }
         self._sensors, self.revision = sensors, get_revision(sensors)
         self.grid, self._row_grid = grid, grid or SECONDS
         self._options = options
         # The rows that the owner of the only installation has sent with its extent.
-        self.short_read: ShortRead | None = None
+        self.short_read: LinkExtents | None = None
         self.schema = options.schema if grid is None else INTERVAL_SCHEMA
         bounds = np.array(_join_extents(sensors, extents), np.int64).reshape(-1, 2)
         self._starts = np.maximum(bounds[:, 0], requested[0])
@@ -183,13 +207,22 @@ class QueryPlan:
         self._row_weight = 1 + tier_rows // _TIER_ROWS_PER_ROW
         row_count = int((-(-lengths // self._row_grid.step)).sum())
         weight = row_count * self._row_weight + lengths.size * _SPAN_OVERHEAD_ROWS
+        self._plan_entries()
+        weight += sum(segment.estimate_work(grid) for segment in self._sparse_segments)
         self.is_large = weight > _SMALL_QUERY_ROWS or is_wide_query(
             lengths.size, int(lengths.max(initial=0))
         )
 
+    @property
+    def is_row_count_exact(self) -> bool:
+        """Whether `count_rows` is no estimate. Counting entries would take as long as reading."""
+        return not self._sparse_segments
+
     def encode_snapshot(self) -> str:
         """Return the text with which `continue_result` restores these rows."""
-        return encode_snapshot(self._sensors, self._starts, self._ends, self.revision)
+        return encode_snapshot(
+            self._sensors, self._starts, self._ends, self.revision, self.entry_revisions
+        )
 
     def continue_result(
         self, catalog: Catalog, last_row: tuple[str, int] | None, snapshot: Snapshot | None
@@ -198,6 +231,9 @@ class QueryPlan:
         starts, ends = self._starts.copy(), self._ends
         if snapshot is not None:
             self._starts, self._ends = snapshot.unpack_bounds(len(self._sensors))
+            if snapshot.entry_revisions != self.entry_revisions:
+                raise ResultChangedError
+            self._plan_entries()
         if last_row is not None:
             self.skip_rows(catalog, *last_row)
         if snapshot is None and last_row is not None:
@@ -208,6 +244,8 @@ class QueryPlan:
     def skip_rows(self, catalog: Catalog, sensor_id: str, second: int) -> None:
         """Remove the rows up to and including that of `sensor_id` at `second`."""
         last_key = catalog.get_sort_key(sensor_id)
+        if self._skip_entries(sensor_id, second):
+            return
         window_start, window_end = self._find_window(second)
         for index, sensor in enumerate(self._sensors):
             key = catalog.get_sort_key(sensor.sensor_id)
@@ -219,7 +257,8 @@ class QueryPlan:
 
     def count_rows(self) -> int:
         """Return the number of rows of the result, before any selection by state."""
-        row_count, last_row_key = 0, None
+        row_count = sum(segment.estimate_rows(self.grid) for segment in self._sparse_segments)
+        last_row_key = None
         bounds = zip(self._sensors, self._starts.tolist(), self._ends.tolist(), strict=True)
         for sensor, start, end in bounds:
             if start < end:
@@ -228,20 +267,69 @@ class QueryPlan:
                 last_row_key = sensor.sensor_id, indices[-1]
         return row_count
 
-    def iterate_pages(self, *, is_packed: bool = False) -> Iterator[Page]:
-        """Yield the pages in result order."""
+    def iterate_sparse_pages(self) -> Iterator[SparsePage]:
+        """Yield the pages that precede those of `iterate_pages`."""
+        return iterate_sparse_pages(
+            self._sparse_segments, self.grid, self._options, self.entry_revisions
+        )
+
+    def iterate_shared_pages(self) -> Iterator[SparsePage]:
+        """Yield the entries that share an interval with radio readings, and so have no own row."""
+        return iterate_sparse_pages(
+            self._shared_segments, self.grid, self._options, self.entry_revisions
+        )
+
+    def iterate_pages(
+        self, *, is_packed: bool = False, shared_intervals: SharedIntervals | None = None
+    ) -> Iterator[Page]:
+        """Yield the pages of radio readings in result order."""
+        shared = shared_intervals or {}
         page_rows = _PACKED_PAGE_ROWS if is_packed else _PAGE_ROWS
         segments: list[Segment] = []
         row_count = 0
         for segment in self._iterate_segments(page_rows):
             weight = row_count * self._row_weight + len(segments) * _SPAN_OVERHEAD_ROWS
             if weight >= page_rows and not self._share_read(segments[-1], segment):
-                yield Page(segments, self.grid, self._options, row_count)
+                yield Page(segments, self.grid, self._options, row_count, shared)
                 segments, row_count = [], 0
             segments.append(segment)
             row_count += len(find_indices(self._row_grid, segment.start, segment.end))
         if segments:
-            yield Page(segments, self.grid, self._options, row_count)
+            yield Page(segments, self.grid, self._options, row_count, shared)
+
+    def _plan_entries(self) -> None:
+        self._sparse_segments: list[SparseSegment] = []
+        self._shared_segments: list[SparseSegment] = []
+        if not any(reply.pieces for reply in self._replies.values()):
+            return
+        grid, radio_starts = self._row_grid, dict[str, int]()
+        for sensor, start in compress(
+            zip(self._sensors, self._starts.tolist(), strict=True), self._starts < self._ends
+        ):
+            radio_starts.setdefault(sensor.sensor_id, grid.get_start(grid.find_index(start)))
+        for sensor in self._sensors:
+            pieces = self._replies[sensor.link].pieces.get(sensor.address)
+            edge = radio_starts.get(sensor.sensor_id, MAX_SECOND)
+            for segment in align_segments(sensor, pieces, self.grid) if pieces else ():
+                if segment.start < edge:
+                    self._sparse_segments.append(segment._replace(end=min(segment.end, edge)))
+                if segment.end > edge and self.grid is not None:
+                    self._shared_segments.append(segment._replace(start=max(segment.start, edge)))
+
+    def _skip_entries(self, sensor_id: str, second: int) -> bool:
+        """Like `skip_rows`. Return whether that row precedes all those of radio readings."""
+        segments, grid = self._sparse_segments, self._row_grid
+        start = grid.get_start(grid.find_index(second))
+        end, self._sparse_segments = grid.get_start(grid.find_index(second) + 1), []
+        for index, (sensor, _, last, _) in enumerate(segments):
+            if sensor.sensor_id == sensor_id and last > start:
+                for each in segments[index:]:
+                    if each.sensor.sensor_id != sensor_id:
+                        self._sparse_segments.append(each)
+                    elif each.end > end:
+                        self._sparse_segments.append(each._replace(start=max(each.start, end)))
+                return True
+        return False
 
     def _refuse_unknown_positions(self, series_starts: IntArray, last_sensor_id: str) -> None:
         """A series may have ended anywhere in its skipped rows, and have grown since."""

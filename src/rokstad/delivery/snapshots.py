@@ -40,6 +40,8 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
     ends: bytes
     # That of the newest correction of a selected installation.
     revision: int = 0
+    # By link, unless it is 0: the revision of the entries.
+    entry_revisions: dict[str, int] = {}
 
     def select_installations(self, sensors: Sequence[SensorInfo]) -> list[SensorInfo]:
         """Return those of `sensors` that the first query selected."""
@@ -61,12 +63,18 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
 
 
 def encode_snapshot(
-    sensors: Sequence[SensorInfo], starts: IntArray, ends: IntArray, revision: int
+    sensors: Sequence[SensorInfo],
+    starts: IntArray,
+    ends: IntArray,
+    revision: int,
+    entry_revisions: dict[str, int],
 ) -> str:
     """Return the opaque text for a result that has `[starts, ends)` of `sensors`."""
     last_addresses = {link: max(each) for link, each in group_addresses(sensors).items()}
     bounds = pack_symbols(starts), pack_symbols(ends)
-    snapshot = Snapshot(last_addresses, _compute_id_checksum(sensors), *bounds, revision)
+    snapshot = Snapshot(
+        last_addresses, _compute_id_checksum(sensors), *bounds, revision, entry_revisions
+    )
     return _VERSION_PREFIX + encode_text(snapshot)
 
 

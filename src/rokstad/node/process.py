@@ -13,6 +13,7 @@ import structlog
 from rokstad.context.node_context import NodeContext, Service
 from rokstad.context.settings import NodeSettings
 from rokstad.delivery.serving.service import DeliveryService
+from rokstad.entries.owner import EntryHandlers
 from rokstad.net.transport import NodeRemovedError
 from rokstad.node.backup_service import BackupService
 from rokstad.node.control.plane import ControlPlane
@@ -50,6 +51,7 @@ def create_services(context: NodeContext, launcher: WorkerLauncher) -> list[Serv
     """Return the services that run beside the control plane."""
     data_plane = DataPlaneService(context, launcher)
     delivery = DeliveryService(context, data_plane)
+    EntryHandlers(context, data_plane, delivery)
     monitoring, routers = create_monitoring(context, data_plane, delivery)
     return [
         data_plane,

@@ -15,6 +15,9 @@ from rokstad.protocol.streams import get_address
 Revision = tuple[int, int]
 # Rate records up to the revision of this empty state record may have successors that are lost.
 UNVERIFIED_RATES_KEY = "collector/unverified/1"
+# The keys of the chunks that hold loaded and manual readings instead of the alarm log.
+ENTRY_KEY_PREFIX = "entries/"
+ENTRY_PART_PREFIX, ENTRY_PAGE_PREFIX = ENTRY_KEY_PREFIX + "part/", ENTRY_KEY_PREFIX + "page/"
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -174,13 +177,18 @@ class ChunkHeader(_Record, frozen=True):
     recorded: tuple[float, float]
     sampled: tuple[float, float]
 
+    @property
+    def has_readings(self) -> bool:
+        """Whether it is a part of `storage.entry_parts` or a page of `series.entry_commits`."""
+        return self.key.startswith(ENTRY_KEY_PREFIX)
+
     def is_expired(self, horizon: int) -> bool:
         """Return whether every entry precedes the retention `horizon` by both clocks."""
         return max(self.recorded[1], self.sampled[1]) < horizon
 
 
 class LogChunk(_Record, frozen=True, tag=7):
-    """Consecutive entries of the alarm log. The greatest `end` of a key wins.
+    """Consecutive entries of the alarm log, or loaded readings. The greatest `end` of a key wins.
 
     A key has one writer, which only appends, so no merge can remove an entry.
     """

@@ -59,6 +59,14 @@ def get_validity(sensor: SensorInfo) -> Validity:
     return _compute_validity(sensor.error_bound, sensor.valid_min, sensor.valid_max)
 
 
+def get_exact_validity(sensor: SensorInfo) -> Validity:
+    """Like `get_validity`, for values that no quantizer has changed."""
+    maximum = math.inf if sensor.valid_max is None else sensor.valid_max
+    if sensor.valid_min is None:
+        return Validity(-math.inf, maximum, ERROR_CODES)
+    return Validity(sensor.valid_min, maximum, ())
+
+
 @lru_cache(maxsize=4096)
 def _compute_validity(
     error_bound: float, valid_min: float | None, valid_max: float | None

@@ -4,7 +4,7 @@ import math
 from functools import partial
 
 from rokstad.protocol.rates import NO_EPOCH
-from rokstad.protocol.records import Block, LogChunk
+from rokstad.protocol.records import ENTRY_PART_PREFIX, Block, LogChunk
 from rokstad.replication import messages
 from rokstad.replication.comparison import answer_query
 from rokstad.replication.disk import ReadOperation
@@ -16,6 +16,8 @@ from rokstad.replication.timers import BATCH_DELAY_SECONDS
 from rokstad.replication.transfers import TransferScheduler
 
 _OWNER_TIMEOUT_SECONDS = 2.5
+# About 1 MB of entries.
+_MAX_REPLY_PARTS = 4
 
 
 def answer_summary_request(
@@ -41,7 +43,9 @@ def answer_block_request(
         )
         context.send_message(peer, reply)
 
-    read = ReadOperation(context.link, request.ranges, send_blocks, request.chunk_keys)
+    has_parts = any(key.startswith(ENTRY_PART_PREFIX) for key in request.chunk_keys)
+    chunk_keys = request.chunk_keys[: _MAX_REPLY_PARTS if has_parts else None]
+    read = ReadOperation(context.link, request.ranges, send_blocks, chunk_keys)
     context.runtime.disk.submit_read(read)
 
 

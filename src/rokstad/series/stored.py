@@ -174,6 +174,19 @@ class StoredSeries:
         """Return the first second, or None until the device has reported its first sample."""
         return self.first_sample if self.start == MIN_SECOND else max(self.start, self.horizon)
 
+    def get_entry_range(self) -> Range:
+        """Return the seconds that entries supply: those before a device or a formula does."""
+        end = self._valid_until
+        if self._is_device_query or (has_radio(self.sensor) and self.start > MIN_SECOND):
+            return MIN_SECOND, MIN_SECOND
+        if has_radio(self.sensor):
+            end = min(
+                end, self.estimate_start() if self.first_sample is None else self.first_sample
+            )
+        for formula in self.sensor.formulas[:1]:
+            end = min(end, MIN_SECOND if formula.start is None else formula.start)
+        return self.start, end
+
     def get_device_end(self, *, includes_newest: bool = True) -> int:
         """Return the end of the device's last block, lost range or newest reading."""
         ends = [ranges[-1][1] for ranges in (self._stored, self._lost) if ranges]
@@ -241,6 +254,9 @@ class StoredSeries:
 
     def is_fully_covered(self, start: int, end: int) -> bool:
         """Return whether the answer for `[start, end)` is independent of any further record."""
+        first, last = self.get_entry_range()
+        if max(start, first) < min(end, last):
+            return False
         return not self.list_unsealed_gaps(self.clamp_to_start(start), min(end, self.end))
 
     def list_gaps(self, start: int, end: int, now: int = MIN_SECOND) -> list[GapReport]:

@@ -3,7 +3,7 @@
 Almost every installation has one branch, whose id is its address. A copied, restored or new flash
 begins another, which is stored but outside the view until an operator includes it. The view turns
 records that are keyed by branch into records that are keyed by address, so that nothing above it
-knows of branches.
+knows of branches. It omits the chunks of entries, which `series.entry_index` interprets.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -167,6 +167,8 @@ class SeriesView:
 
     def select_records(self, records: list[Record]) -> list[Record]:
         """Return the part of the stored `records` that is in the view, keyed by address."""
+        if LogChunk in map(type, records):
+            records = [r for r in records if not (type(r) is LogChunk and r.header.has_readings)]
         if not self._sources and all(getattr(r, "stream_id", 0) < MIN_BRANCH_ID for r in records):
             return records
         return [part for record in records for part in self._select_parts(record)]
@@ -189,10 +191,12 @@ class SeriesView:
 
     def select_summary(self, summary: LinkSummary) -> LinkSummary:
         """Like `select_records`, for a part of `stored`. The result can share lists with it."""
+        chunks = {key: each for key, each in summary.chunks.items() if not each.has_readings}
+        summary = summary if len(chunks) == len(summary.chunks) else replace(summary, chunks=chunks)
         tables = [getattr(summary, name) for name in _BRANCH_TABLES]
         if not self._sources and all(max(each, default=0) < MIN_BRANCH_ID for each in tables):
             return summary
-        selected = LinkSummary(chunks=summary.chunks.copy())
+        selected = LinkSummary(chunks=chunks)
         records = list_metadata_records(replace(summary, lost={}))
         merge_records(selected, [part for each in records for part in self._select_parts(each)])
         selected.covered = self.select_coverage(summary.covered)

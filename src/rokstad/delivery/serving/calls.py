@@ -20,7 +20,6 @@ from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
 from rokstad.ownership.side_information import remove_editable_fields
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range
 from rokstad.series.stored import GapReport
 
 _Request = TypeVar("_Request")
@@ -44,8 +43,8 @@ LARGE_READ = Call("delivery/1/large-read", messages.ReadRequest, bytes, is_bulk=
 PLANNED_READ = Call("delivery/1/planned-read", PlannedRead, bytes, is_bulk=True)
 # The reply is a number that changes while a `read_id` advances. It fails for an unknown one.
 READ_PROGRESS = Call("delivery/1/read-progress", int, int)
-EXTENTS = Call("delivery/2/extents", messages.GatherRequest, dict[str, dict[int, Range]])
-SHORT_READ = Call("delivery/1/short-read", messages.GatherRequest, dict[str, messages.ShortRead])
+EXTENTS = Call("delivery/2/extents", messages.GatherRequest, dict[str, messages.LinkExtents])
+SHORT_READ = Call("delivery/1/short-read", messages.GatherRequest, dict[str, messages.LinkExtents])
 GAPS = Call("delivery/3/gaps", messages.GatherRequest, dict[str, list[GapReport]])
 EXTREMES = Call("delivery/1/extremes", messages.GatherRequest, dict[str, dict[int, ExtremesReport]])
 LATEST = Call(
@@ -160,15 +159,17 @@ async def gather_from_owners(
 
 
 async def call_owner(
-    context: NodeContext, link: str, call: Call[_Request, _Reply], request: _Request
+    context: NodeContext,
+    link: str,
+    call: Call[_Request, _Reply],
+    request: _Request,
+    timeout_seconds: float = FAILOVER_TIMEOUT_SECONDS,
 ) -> _Reply:
     """Return the reply of the owner of `link` to an idempotent `request`."""
     replies = []
 
     async def call_node(node: str, links: list[str]) -> list[str]:
-        replies.append(
-            await call.send_request(context.transport, node, request, FAILOVER_TIMEOUT_SECONDS)
-        )
+        replies.append(await call.send_request(context.transport, node, request, timeout_seconds))
         return links
 
     await request_from_owners(context, [link], call_node)

@@ -10,6 +10,7 @@ from rokstad.delivery.extremes import ExtremesReport, LinkExtremes
 from rokstad.delivery.messages import (
     GatherRequest,
     LatestReport,
+    LinkExtents,
     LinkReport,
     NodeReport,
     SensorReport,
@@ -17,13 +18,13 @@ from rokstad.delivery.messages import (
 from rokstad.delivery.overview import compute_delay
 from rokstad.delivery.radio_paths import find_weak_sensors, summarize_paths
 from rokstad.delivery.serving import calls
+from rokstad.delivery.serving.entry_reads import EntryAnswers
 from rokstad.delivery.serving.owned import ServedLink, ServedLinks
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.errors import UnavailableError
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import is_in_service, is_radio_link
-from rokstad.protocol.ranges import Range
 from rokstad.series.stored import GapReport, StoredSeries
 from rokstad.storage.summary import get_horizon
 
@@ -44,11 +45,13 @@ class GatherHandlers:
         data_plane: DataPlaneService,
         served: ServedLinks,
         workers: WorkerPool,
+        entries: EntryAnswers,
     ) -> None:
         self._context = context
         self._data_plane = data_plane
         self._served = served
         self._workers = workers
+        self._entries = entries
         calls.EXTENTS.register_handler(context.transport, self.answer_extents)
         calls.GAPS.register_handler(context.transport, self._answer_gaps)
         calls.EXTREMES.register_handler(context.transport, self._answer_extremes)
@@ -56,14 +59,21 @@ class GatherHandlers:
         calls.SENSORS.register_handler(context.transport, self._answer_sensors)
         calls.NODE.register_handler(context.transport, self._answer_node)
 
-    async def answer_extents(self, request: GatherRequest) -> dict[str, dict[int, Range]]:
+    async def answer_extents(self, request: GatherRequest) -> dict[str, LinkExtents]:
         max_age, extents = self._context.configuration.max_age, {}
         async for link, served, installations in self._iterate_sealed(request):
             silent_before = served.compute_silence_threshold(max_age)
-            extents[link] = {
+            ranges = {
                 each.sensor.address: each.find_extent(request.start, request.end, silent_before)
                 for each in installations
             }
+            revision = served.entries.revision
+            if request.entry_revisions is not None:
+                revision = min(revision, request.entry_revisions.get(link, 0))
+            period = request.start, request.end
+            addresses = () if request.is_device_query else ranges
+            pieces = await self._entries.list_pieces(served, addresses, period, revision)
+            extents[link] = LinkExtents(ranges, pieces, revision)
         return extents
 
     async def _answer_gaps(self, request: GatherRequest) -> dict[str, list[GapReport]]:
@@ -87,21 +97,25 @@ class GatherHandlers:
                 extremes.examine_symbols(
                     await self._workers.run_function(reader.read_symbols, *arguments)
                 )
-            reports[link] = extremes.build_reports()
+            reports[link], period = extremes.build_reports(), (request.start, request.end)
+            await self._entries.complete_extremes(served, reports[link], period, flagged)
         return reports
 
     async def _answer_latest(self, request: GatherRequest) -> dict[str, dict[int, LatestReport]]:
-        return {
-            link: await self._read_latest(served, request.addresses[link])
-            async for link, served in self._iterate_answerable(request)
-        }
+        reports = {}
+        async for link, served in self._iterate_answerable(request):
+            found = await self._read_latest(served, request.addresses[link])
+            others = (each for each in request.addresses[link] if each not in found)
+            reports[link] = found | await self._entries.find_latest(served, others)
+        return reports
 
     async def _answer_sensors(self, request: GatherRequest) -> dict[str, dict[int, SensorReport]]:
         await self._data_plane.refresh_statuses(request.addresses, includes_sensors=True)
-        return {
-            link: _report_sensors(served, request.addresses[link])
-            async for link, served in self._iterate_answerable(request)
-        }
+        reports = {}
+        async for link, served in self._iterate_answerable(request):
+            reports[link] = _report_sensors(served, request.addresses[link])
+            await self._entries.complete_reports(served, reports[link])
+        return reports
 
     async def _answer_node(self, dams: tuple[str, ...]) -> NodeReport:
         await self._data_plane.refresh_statuses(self._served.links, includes_sensors=False)

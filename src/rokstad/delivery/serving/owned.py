@@ -3,15 +3,18 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.messages import LinkDelta, LinkPoll
+from rokstad.delivery.serving.link_entries import LinkEntries
+from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.delivery.source import LinkSource
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
+from rokstad.errors import UnavailableError
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import (
     LinkEvent,
@@ -53,6 +56,7 @@ class ServedLink:
     owned: OwnedLink
     source: LinkSource
     latest: LatestSamples
+    entries: LinkEntries = field(init=False)
     has_quorum: bool = True
     # None until the link's drift state is loaded.
     drift: DriftVerdicts | None = None
@@ -141,12 +145,40 @@ class ServedLink:
 class ServedLinks:
     """The served links by name, and the polls that are waiting for their next records."""
 
-    def __init__(self, context: NodeContext, data_plane: DataPlaneService) -> None:
-        self._context = context
+    def __init__(
+        self, context: NodeContext, data_plane: DataPlaneService, workers: WorkerPool
+    ) -> None:
+        self._context, self._workers = context, workers
+        self._entry_listeners: list[Callable[[str], None]] = []
         self._data_plane = data_plane
         self.links: dict[str, ServedLink] = {}
         self._waiters: dict[str, set[asyncio.Event]] = defaultdict(set)
         data_plane.add_listener(self.handle_event)
+
+    def get_link(self, link: str) -> ServedLink:
+        """Return a served link, or raise UnavailableError."""
+        if (served := self.links.get(link)) is None:
+            raise UnavailableError("its elected owner has no majority of replicas")
+        return served
+
+    async def confirm_link(self, link: str) -> ServedLink:
+        """Like `get_link`, once it has all that was acknowledged before this call."""
+        owned = await self._data_plane.confirm_ownership(link)
+        owned.require_restored(MIN_SECOND)
+        if (served := self.get_link(link)).owned is not owned or not owned.has_read_quorum:
+            raise UnavailableError("a majority of its replicas has not recovered")
+        return served
+
+    def add_entry_listener(self, listener: Callable[[str], None]) -> None:
+        """Call `listener`, which must not block, with each link that has new commits of entries."""
+        self._entry_listeners.append(listener)
+
+    def publish_entries(self, served: ServedLink) -> None:
+        """Announce the commits that have become durable."""
+        if served.entries.scan_pages():
+            self._announce_change(served.owned.link)
+            for listener in self._entry_listeners:
+                listener(served.owned.link)
 
     def sample_links(self) -> None:
         """Update each link's clock, and whether a majority of its replicas answered recently."""
@@ -167,6 +199,7 @@ class ServedLinks:
                 source = self.links[event.link].source
                 if not event.records:
                     source.scan_summary()
+                    self.publish_entries(self.links[event.link])
                 elif not source.note_records(event.records):
                     return
             case SensorsEdited() if event.link in self.links:
@@ -174,13 +207,19 @@ class ServedLinks:
             case OwnershipStarted():
                 source = LinkSource(event.owned.summary, event.owned.sensors, event.owned.view)
                 self.links[event.link] = ServedLink(event.owned, source, LatestSamples(source))
+                self.links[event.link].entries = LinkEntries(
+                    self._context.store, event.link, event.owned.view.stored.chunks, self._workers
+                )
             case OwnershipEnded():
                 self.links.pop(event.link, None)
             case _:
                 return
-        if served := self.links.get(event.link):
+        self._announce_change(event.link)
+
+    def _announce_change(self, link: str) -> None:
+        if served := self.links.get(link):
             served.version = time.monotonic_ns()
-        for waiter in self._waiters.get(event.link, ()):
+        for waiter in self._waiters.get(link, ()):
             waiter.set()
 
     def is_unchanged(self, polls: Mapping[str, LinkPoll]) -> bool:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery import reader
+from rokstad.delivery.entry_pages import read_sparse_page
 from rokstad.delivery.messages import LinkDelta, PollRequest, ReadRequest
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.owned import ServedLinks
@@ -106,6 +107,10 @@ class ReadHandlers:
         return deltas, reads
 
     async def answer_read(self, request: ReadRequest, *, is_large: bool = False) -> bytes:
+        if request.entry_revision is not None:
+            entries = self._served.get_link(request.link).entries
+            steps = read_sparse_page(await entries.create_reader(request.entry_revision), request)
+            return await self._scheduler.execute_steps(request.read_id, steps, is_large=is_large)
         plans: list[SpanPlan] = []
         deadline = time.monotonic() + _PLANNING_SLICE_SECONDS
         for offset in range(0, len(request.spans), _PLANNED_SPAN_COUNT):
@@ -120,9 +125,7 @@ class ReadHandlers:
         return await self._scheduler.execute_read(read, is_large=is_large)
 
     def _plan_read(self, request: ReadRequest) -> list[SpanPlan]:
-        served = self._served.links.get(request.link)
-        if served is None:
-            raise UnavailableError("its elected owner has no majority of replicas")
+        served = self._served.get_link(request.link)
         if not served.source.may_serve_rows(self._context.configuration):
             raise UnavailableError("its owner lacks the latest change of its devices")
         start = min((span[1] for span in request.spans), default=0)

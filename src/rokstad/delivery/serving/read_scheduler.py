@@ -19,6 +19,7 @@ from rokstad.delivery.serving.remote_reads import send_read
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.errors import UnavailableError
 from rokstad.ownership.data_plane_service import DataPlaneService
+from rokstad.steps import Steps
 from rokstad.storage.identities import list_identities
 
 # The number of large reads that run at once. More would mostly wait for the GIL.
@@ -63,25 +64,37 @@ class ReadScheduler:
 
     async def execute_read(self, read: PlannedRead, *, is_large: bool) -> bytes:
         """Return the result of `read_page` on this node or on another replica."""
-        with self._track_progress(read) as progress:
+        steps = read_page(self._context.store, read)
+        return await self.execute_steps(read.read_id, steps, is_large=is_large, shared_read=read)
+
+    async def execute_steps(
+        self,
+        read_id: int,
+        steps: Steps[bytes],
+        *,
+        is_large: bool,
+        shared_read: PlannedRead | None = None,
+    ) -> bytes:
+        """Return the result of `steps`, or that of the equal `shared_read` on another replica."""
+        with self._track_progress(read_id) as progress:
             if not is_large:
-                steps = read_page(self._context.store, read)
                 return await self._small_workers.run_steps(steps, progress.count_step)
             if not await self._acquire_slot(_SHARING_DELAY_SECONDS):
                 with suppress(UnavailableError):
-                    return await self._share_read(read, progress.count_step)
+                    if shared_read:
+                        return await self._share_read(shared_read, progress.count_step)
                 progress.is_queued = True
                 await self._large_slots.acquire()
                 progress.is_queued = False
-            return await self._run_in_slot(read, progress)
+            return await self._run_in_slot(steps, progress)
 
     async def _answer_shared_read(self, read: PlannedRead) -> bytes:
         if self._large_slots.locked():
             raise UnavailableError("all its threads for large queries are in use")
         self._require_identities(read)
-        with self._track_progress(read) as progress:
+        with self._track_progress(read.read_id) as progress:
             await self._large_slots.acquire()
-            reply = await self._run_in_slot(read, progress)
+            reply = await self._run_in_slot(read_page(self._context.store, read), progress)
         self._require_identities(read)
         return reply
 
@@ -98,14 +111,13 @@ class ReadScheduler:
                 return await self._large_slots.acquire()
         return False
 
-    async def _run_in_slot(self, read: PlannedRead, progress: _Progress) -> bytes:
+    async def _run_in_slot(self, steps: Steps[bytes], progress: _Progress) -> bytes:
         def note_progress() -> None:
             progress.count_step()
             self._large_step_count += 1
 
         try:
             note_progress()
-            steps = read_page(self._context.store, read)
             return await self._large_workers.run_steps(steps, note_progress)
         finally:
             self._large_slots.release()
@@ -136,9 +148,9 @@ class ReadScheduler:
                 raise UnavailableError(f"address {sensor.address} is not {sensor.sensor_id!r} here")
 
     @contextmanager
-    def _track_progress(self, read: PlannedRead) -> Iterator[_Progress]:
-        self._progress_by_id[read.read_id] = progress = _Progress()
+    def _track_progress(self, read_id: int) -> Iterator[_Progress]:
+        self._progress_by_id[read_id] = progress = _Progress()
         try:
             yield progress
         finally:
-            self._progress_by_id.pop(read.read_id, None)
+            self._progress_by_id.pop(read_id, None)

@@ -5,6 +5,7 @@ import time
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Sequence
 from contextlib import closing
+from itertools import chain
 from typing import Literal
 
 import pyarrow as pa
@@ -13,6 +14,7 @@ from rokstad.context.documents import Document, DocumentHandle
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.annotations import Annotation, AnnotationIndex, upgrade_annotations
 from rokstad.delivery.batches import RowOptions
+from rokstad.delivery.entry_pages import SharedIntervals, SparsePage
 from rokstad.delivery.grids import Grid
 from rokstad.delivery.messages import GatherRequest, ReadRequest
 from rokstad.delivery.packed_readings import PACKED_SCHEMA
@@ -20,6 +22,7 @@ from rokstad.delivery.query import Page, QueryPlan, Segment, is_wide_query
 from rokstad.delivery.schemas import READING_SCHEMA, State
 from rokstad.delivery.selection import Catalog, SelectedDevice, group_addresses
 from rokstad.delivery.serving import calls
+from rokstad.delivery.serving.entry_reads import EntryAnswers
 from rokstad.delivery.serving.following import StreamFollower
 from rokstad.delivery.serving.gather_handlers import GatherHandlers
 from rokstad.delivery.serving.installation_reports import register_report_handler
@@ -69,7 +72,7 @@ class DeliveryService:
             "large-query", _LARGE_QUERY_THREAD_COUNT, self.query_workers
         )
         self._context = context
-        self.served = ServedLinks(context, data_plane)
+        self.served = ServedLinks(context, data_plane, self.query_workers)
         self._catalog = Catalog({}, 0)
         self._annotation_log = DocumentHandle(context, "annotations", AnnotationLog)
         self._indexed_log, self._annotation_index = AnnotationLog(), AnnotationIndex()
@@ -82,7 +85,10 @@ class DeliveryService:
         scheduler = ReadScheduler(context, data_plane, self.query_workers, self.large_query_workers)
         read_handlers = ReadHandlers(context, self.served, self.stream_workers, scheduler)
         register_report_handler(context, self.served)
-        gather_handlers = GatherHandlers(context, data_plane, self.served, self.stream_workers)
+        entries = EntryAnswers(context, self.served, self.query_workers)
+        gather_handlers = GatherHandlers(
+            context, data_plane, self.served, self.stream_workers, entries
+        )
         register_short_read_handler(context, gather_handlers, read_handlers)
 
     async def run(self) -> None:
@@ -134,6 +140,7 @@ class DeliveryService:
         grid: Grid | None,
         schema: pa.Schema = READING_SCHEMA,
         states: Sequence[State] = (),
+        entry_revisions: dict[str, int] | None = None,
     ) -> QueryPlan:
         """Return the plan of a query, or raise UnavailableError if it has no full answer.
 
@@ -143,7 +150,7 @@ class DeliveryService:
         is_wide = is_wide_query(count, min(end, int(time.time())) - start)
         workers = self.large_query_workers if is_wide else self.query_workers
         addresses = await workers.run_sized(group_addresses, sensors, sensor_count=count)
-        request = GatherRequest(addresses, start, end)
+        request = GatherRequest(addresses, start, end, entry_revisions=entry_revisions)
         if count == 1 and isinstance(device := sensors[0], SelectedDevice):
             request.is_device_query, request.branch_id = True, device.branch_id
         options = RowOptions(schema, states, self.get_annotations())
@@ -151,12 +158,15 @@ class DeliveryService:
             page, link = Page([Segment(sensors[0], start, end)], grid, options, 0), sensors[0].link
             [request.read] = page.build_requests()
             reply = (await calls.gather_from_owners(self._context, calls.SHORT_READ, request))[link]
-            plan = QueryPlan(sensors, {link: reply.extents}, (start, end), grid, options)
+            plan = QueryPlan(
+                sensors, {link: reply.ranges}, (start, end), grid, options, {link: reply}
+            )
             plan.short_read = reply
             return plan
-        extents = await calls.gather_from_owners(self._context, calls.EXTENTS, request)
+        replies = await calls.gather_from_owners(self._context, calls.EXTENTS, request)
+        extents = {link: reply.ranges for link, reply in replies.items()}
         return await workers.run_sized(
-            QueryPlan, sensors, extents, (start, end), grid, options, sensor_count=count
+            QueryPlan, sensors, extents, (start, end), grid, options, replies, sensor_count=count
         )
 
     def select_workers(self, plan: QueryPlan) -> WorkerPool:
@@ -171,18 +181,24 @@ class DeliveryService:
         With `is_packed`, a plan with no grid and no selection by state has `PACKED_SCHEMA`.
         """
         schema = PACKED_SCHEMA if is_packed else plan.schema
-        build_batch = Page.build_packed_batch if is_packed else Page.build_batch
-        pages, workers = plan.iterate_pages(is_packed=is_packed), self.select_workers(plan)
-        reads: deque[tuple[Page, dict[str, asyncio.Task[bytes]]]] = deque()
+        shared, workers = await self._read_shared_intervals(plan), self.select_workers(plan)
+        pages = chain[Page | SparsePage](
+            plan.iterate_sparse_pages(),
+            plan.iterate_pages(is_packed=is_packed, shared_intervals=shared),
+        )
+        reads: deque[tuple[Page | SparsePage, dict[str, asyncio.Task[bytes]]]] = deque()
         # For the first of `reads`. A batch is ten times the size of its replies.
         builds: deque[asyncio.Task[pa.RecordBatch]] = deque()
 
-        async def build_page(page: Page, tasks: dict[str, asyncio.Task[bytes]]) -> pa.RecordBatch:
+        async def build_page(
+            page: Page | SparsePage, tasks: dict[str, asyncio.Task[bytes]]
+        ) -> pa.RecordBatch:
             replies = {link: await task for link, task in tasks.items()}
             # Packing only wraps the replies.
             row_count = 0 if is_packed else page.row_count
+            build_batch = page.build_packed_batch if is_packed else page.build_batch
             return await workers.run_sized(
-                build_batch, page, replies, sensor_count=len(page.segments), row_count=row_count
+                build_batch, replies, sensor_count=len(page.segments), row_count=row_count
             )
 
         try:
@@ -201,7 +217,16 @@ class DeliveryService:
         finally:
             calls.discard_tasks([*builds, *(task for _, tasks in reads for task in tasks.values())])
 
-    def _request_page(self, plan: QueryPlan, page: Page) -> dict[str, asyncio.Task[bytes]]:
+    async def _read_shared_intervals(self, plan: QueryPlan) -> SharedIntervals:
+        shared: SharedIntervals = {}
+        for page in plan.iterate_shared_pages():
+            [read] = self._request_page(plan, page).values()
+            shared = {**shared, **page.index_intervals(await read)}
+        return shared
+
+    def _request_page(
+        self, plan: QueryPlan, page: Page | SparsePage
+    ) -> dict[str, asyncio.Task[bytes]]:
         async def read_spans(request: ReadRequest) -> bytes:
             if plan.short_read and plan.short_read.spans == request.spans:
                 return plan.short_read.content

@@ -7,7 +7,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from rokstad.context.node_context import NodeContext
-from rokstad.delivery.messages import GatherRequest, ShortRead
+from rokstad.delivery.messages import GatherRequest, LinkExtents
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.gather_handlers import GatherHandlers
 from rokstad.delivery.serving.read_handlers import ReadHandlers
@@ -25,13 +25,13 @@ def register_short_read_handler(
 ) -> None:
     """Answer `SHORT_READ` as `EXTENTS`, followed by `READ` for the part of its span that exists."""
 
-    async def answer_request(request: GatherRequest) -> dict[str, ShortRead]:
+    async def answer_request(request: GatherRequest) -> dict[str, LinkExtents]:
         extents, read = await gather_handlers.answer_extents(request), request.read
         if read is None or read.link not in extents:
             return {}
         [(address, start, end)] = read.spans
-        reply = ShortRead(extents[read.link])
-        first, last = reply.extents[address]
+        reply = extents[read.link]
+        first, last = reply.ranges[address]
         span = address, max(start, first), min(end, last)
         if 0 < span[2] - span[1] <= _MAX_SPAN_SECONDS:
             read = replace(read, spans=[span], read_id=random.getrandbits(63))

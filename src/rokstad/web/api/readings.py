@@ -118,7 +118,10 @@ async def _answer_query(
     if parameters.snapshot is not None:
         snapshot = await workers.run_function(decode_snapshot, parameters.snapshot)
         sensors = await workers.run_function(snapshot.select_installations, sensors)
-    plan = await delivery.plan_query(sensors, start, end, grid, schema, parameters.state)
+    entry_revisions = snapshot.entry_revisions if snapshot else None
+    plan = await delivery.plan_query(
+        sensors, start, end, grid, schema, parameters.state, entry_revisions
+    )
     if last_row is not None:
         scope.restrict_selection(Selection(last_row[:1]))
     if last_row is not None or snapshot is not None:
@@ -129,7 +132,7 @@ async def _answer_query(
         reservations.enter_context(workers.keep_preference())
     snapshot_text = await workers.run_sized(plan.encode_snapshot, sensor_count=len(sensors))
     # A correction can have preceded the selection of `sensors`.
-    revision_text = str(max(revision, plan.revision))
+    revision_text = str(max(revision, plan.revision) + sum(plan.entry_revisions.values()))
     is_packed = False
     if parameters.format is formats.ResultFormat.ARROW:
         is_packed = accepts_packed and grid is None and not parameters.state
@@ -156,7 +159,8 @@ async def _answer_query(
         zone=zone,
         arrow_compression=parameters.compression,
     )
-    headers = {} if parameters.state else {ROW_COUNT_HEADER: str(row_count)}
+    is_counted = plan.is_row_count_exact and not parameters.state
+    headers = {ROW_COUNT_HEADER: str(row_count)} if is_counted else {}
     headers[REVISION_HEADER] = revision_text
     if len(snapshot_text) <= MAX_SNAPSHOT_HEADER_BYTES:
         headers[SNAPSHOT_HEADER] = snapshot_text

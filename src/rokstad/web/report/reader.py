@@ -59,7 +59,7 @@ class ReportReader:
             SpanReadings(
                 span,
                 aggregates[span.start, span.end].get(span.sensor.sensor_id, Aggregate()),
-                extents[span.sensor.link][span.sensor.address],
+                extents[span.sensor.link].ranges[span.sensor.address],
                 reports[span.sensor.link][span.sensor.address].horizon,
             )
             for span in spans

@@ -1,0 +1,217 @@
+"""The part of a query that entries supply: its pages, and their reads on an owner.
+
+These rows precede the others of a result, by sensor and then by time. A sensor's entries precede
+its radio readings, so its rows stay in time order.
+"""
+
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from rokstad.arrays import BoolArray, IntArray
+from rokstad.delivery.batches import RowOptions
+from rokstad.delivery.grids import FixedGrid, Grid, find_indices, list_edges
+from rokstad.delivery.intervals import Intervals
+from rokstad.delivery.messages import ReadRequest
+from rokstad.delivery.packed_readings import pack_readings
+from rokstad.delivery.sparse_rows import (
+    SparseIntervals,
+    SparseRows,
+    aggregate_values,
+    build_sparse_batch,
+    build_sparse_interval_batch,
+    concatenate_intervals,
+    decode_rows,
+    decode_sparse_intervals,
+    encode_intervals,
+    encode_rows,
+    merge_installations,
+    merge_repeated_rows,
+)
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range
+from rokstad.protocol.validity import get_exact_validity
+from rokstad.series.entry_reader import EntryReader
+from rokstad.steps import Steps
+from rokstad.storage.entry_parts import NO_ENTRIES, Entries
+
+# A page ends after the work of this many rows.
+_PAGE_ROWS = 200_000
+# An owner aggregates this many entries in the time that a row of a result takes.
+_AGGREGATED_ENTRIES_PER_ROW = 10
+# The work of a span, in rows.
+_SPAN_OVERHEAD_ROWS = 200
+
+# By sensor id and the index of an interval: the unit, and a table with that interval's aggregates.
+SharedIntervals = Mapping[tuple[str, int], tuple[str, Intervals]]
+
+
+class SparseSegment(NamedTuple):
+    """A range of one installation with about `entry_count` entries."""
+
+    sensor: SensorInfo
+    start: int
+    end: int
+    entry_count: int
+
+    def estimate_rows(self, grid: Grid | None) -> int:
+        """Return about how many rows of a result it has."""
+        if grid is None:
+            return self.entry_count
+        return min(self.entry_count, len(find_indices(grid, self.start, self.end)))
+
+    def estimate_work(self, grid: Grid | None) -> int:
+        """Return the work of its read, in rows."""
+        read_rows = self.entry_count // _AGGREGATED_ENTRIES_PER_ROW
+        return self.estimate_rows(grid) + read_rows + _SPAN_OVERHEAD_ROWS
+
+
+@dataclass(frozen=True)
+class SparsePage:
+    """Consecutive segments of one link, as of `revision` of its entries."""
+
+    segments: list[SparseSegment]
+    grid: Grid | None
+    options: RowOptions
+    revision: int
+
+    @property
+    def row_count(self) -> int:
+        return sum(segment.estimate_rows(self.grid) for segment in self.segments)
+
+    def build_requests(self) -> list[ReadRequest]:
+        """See `Page`."""
+        link = self.segments[0].sensor.link
+        request = ReadRequest(link, [], self.grid, entry_revision=self.revision)
+        for sensor, start, end, _ in self.segments:
+            request.add_span(sensor, start, end, self.options.annotations)
+        return [request]
+
+    def build_batch(self, replies: Mapping[str, bytes]) -> pa.RecordBatch:
+        """See `Page`."""
+        sensors, [reply] = [each.sensor for each in self.segments], replies.values()
+        if self.grid is None:
+            return build_sparse_batch(sensors, decode_rows(reply), self.options)
+        rows = merge_installations(sensors, decode_sparse_intervals(reply))
+        return build_sparse_interval_batch(sensors, rows)
+
+    def build_packed_batch(self, replies: Mapping[str, bytes]) -> pa.RecordBatch:
+        """See `Page`."""
+        runs = [(sensor, start, end - start) for sensor, start, end, _ in self.segments]
+        return pack_readings(runs, replies, self.options, is_sparse=True)
+
+    def index_intervals(self, reply: bytes) -> SharedIntervals:
+        """Return the aggregates of a page whose segments each lie in one interval."""
+        assert self.grid is not None
+        sensors = [each.sensor for each in self.segments]
+        rows = merge_installations(sensors, decode_sparse_intervals(reply))
+        span_indices = np.repeat(np.arange(len(sensors)), rows.row_counts).tolist()
+        return {
+            (sensors[index].sensor_id, self.grid.find_index(int(rows.starts[row]))): (
+                sensors[index].unit,
+                rows.intervals.select_rows(np.array([row])),
+            )
+            for row, index in enumerate(span_indices)
+        }
+
+
+def align_segments(
+    sensor: SensorInfo, pieces: Sequence[tuple[int, int, int]], grid: Grid | None
+) -> list[SparseSegment]:
+    """Return the adjacent `pieces` of `sensor` as segments, which divide no interval of `grid`."""
+    segments = [SparseSegment(sensor, *pieces[0])]
+    for start, end, entry_count in pieces[1:]:
+        start, last = (
+            start if grid is None else grid.get_start(grid.find_index(start)),
+            segments[-1],
+        )
+        if start <= last.start:
+            segments[-1] = last._replace(end=end, entry_count=last.entry_count + entry_count)
+        else:
+            segments[-1:] = last._replace(end=start), SparseSegment(sensor, start, end, entry_count)
+    return segments
+
+
+def iterate_sparse_pages(
+    segments: Sequence[SparseSegment],
+    grid: Grid | None,
+    options: RowOptions,
+    revisions: Mapping[str, int],
+) -> Iterator[SparsePage]:
+    """Yield `segments` as pages. `revisions` is by link."""
+    page: list[SparseSegment] = []
+    work = 0
+    for segment in segments:
+        last, sensor = page[-1].sensor if page else None, segment.sensor
+        # Two installations of a sensor can share a row.
+        shares_row = last and last.sensor_id == sensor.sensor_id and last.address != sensor.address
+        if last and (last.link != sensor.link or (work >= _PAGE_ROWS and not shares_row)):
+            yield SparsePage(page, grid, options, revisions.get(last.link, 0))
+            page, work = [], 0
+        page.append(segment)
+        work += segment.estimate_work(grid)
+    if page:
+        yield SparsePage(page, grid, options, revisions.get(page[0].sensor.link, 0))
+
+
+def find_invalid_entries(
+    sensor: SensorInfo, flagged: Sequence[Range], entries: Entries
+) -> BoolArray:
+    """Return whether each entry is outside the sensor's valid values, or in a `flagged` range."""
+    is_invalid = get_exact_validity(sensor).find_invalid(entries.values)
+    for each in flagged:
+        is_invalid[slice(*entries.seconds.searchsorted(each))] = True
+    return is_invalid
+
+
+def read_sparse_page(reader: EntryReader, request: ReadRequest) -> Steps[bytes]:
+    """Return the reply to a request of a `SparsePage`."""
+    if request.grid is not None:
+        return encode_intervals((yield from _read_intervals(reader, request, request.grid)))
+    spans = []
+    for address, start, end in request.spans:
+        spans.append(reader.read_entries(request.sensors[address].sensor_id, start, end))
+        yield
+    seconds, values = map(np.concatenate, zip(NO_ENTRIES, *spans, strict=True))
+    return encode_rows(SparseRows([each.seconds.size for each in spans], seconds, values))
+
+
+def _read_intervals(
+    reader: EntryReader, request: ReadRequest, grid: Grid
+) -> Steps[SparseIntervals]:
+    _, span_starts, span_ends = zip(*request.spans, strict=True)
+    indices = find_indices(grid, min(span_starts), max(span_ends))
+    # A calendar has few enough edges to list, and its conversions are slow.
+    edges = NO_ENTRIES.seconds if isinstance(grid, FixedGrid) else list_edges(grid, indices)
+    no_rows = NO_ENTRIES.seconds
+    parts = [(no_rows, no_rows, aggregate_values(NO_ENTRIES.values, no_rows > 0, no_rows))]
+    for span_index, (address, start, end) in enumerate(request.spans):
+        sensor, flagged = request.sensors[address], request.flagged.get(address, ())
+        for entries in reader.iterate_entries(sensor.sensor_id, start, end):
+            if entries.seconds.size:
+                starts, first_rows = _group_seconds(entries.seconds, grid, edges)
+                is_invalid = find_invalid_entries(sensor, flagged, entries)
+                intervals = aggregate_values(entries.values, is_invalid, first_rows)
+                parts.append((np.full(starts.size, span_index), starts, intervals))
+            yield
+    span_indices = np.concatenate([each[0] for each in parts])
+    starts = np.concatenate([each[1] for each in parts])
+    # An interval can have several pieces.
+    is_repeated = (np.diff(span_indices, prepend=-1) == 0) & (np.diff(starts, prepend=0) == 0)
+    intervals = merge_repeated_rows(concatenate_intervals([each[2] for each in parts]), is_repeated)
+    row_counts = np.bincount(span_indices[~is_repeated], minlength=len(request.spans))
+    return SparseIntervals(row_counts.tolist(), starts[~is_repeated], intervals)
+
+
+def _group_seconds(seconds: IntArray, grid: Grid, edges: IntArray) -> tuple[IntArray, IntArray]:
+    """Return the start and the first row of each interval that has one of `seconds`."""
+    if isinstance(grid, FixedGrid):
+        indices = (seconds - grid.origin) // grid.step
+        first_rows = np.flatnonzero(np.append(True, indices[1:] != indices[:-1]))
+        return grid.origin + indices[first_rows] * grid.step, first_rows
+    rows = seconds.searchsorted(edges)
+    is_used = rows[1:] > rows[:-1]
+    return edges[:-1][is_used], rows[:-1][is_used]

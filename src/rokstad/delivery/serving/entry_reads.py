@@ -1,0 +1,175 @@
+"""What the entries of a link add to its owner's answers, and reads of them from any node."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from rokstad.context.node_context import NodeContext
+from rokstad.delivery.entry_pages import find_invalid_entries
+from rokstad.delivery.extremes import ExtremesReport
+from rokstad.delivery.messages import LatestReport, SensorReport
+from rokstad.delivery.overview import compute_delay
+from rokstad.delivery.serving import calls
+from rokstad.delivery.serving.owned import ServedLink, ServedLinks
+from rokstad.delivery.serving.workers import WorkerPool
+from rokstad.delivery.sparse_rows import SparseRows, decode_rows, encode_rows
+from rokstad.net.calls import Call
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range
+from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
+from rokstad.series.entry_index import Piece
+from rokstad.series.entry_reader import EntryReader
+from rokstad.storage.entry_parts import NO_ENTRIES, Entries
+
+# An installation, and the seconds that its entries can supply.
+_EntryRange = tuple[SensorInfo, int, int]
+
+
+class _FetchRequest(msgspec.Struct, array_like=True):
+    link: str
+    sensor_ids: Sequence[str]
+    start: int
+    end: int
+    includes_previous: bool
+
+
+_FETCH = Call("delivery/1/entries", _FetchRequest, bytes, is_bulk=True)
+
+
+async def fetch_entries(
+    context: NodeContext,
+    link: str,
+    sensor_ids: Sequence[str],
+    start: int,
+    end: int,
+    *,
+    includes_previous: bool = False,
+) -> dict[str, Entries]:
+    """Return the entries within `[start, end)`, and optionally each sensor's last earlier one."""
+    request = _FetchRequest(link, sensor_ids, start, end, includes_previous)
+    rows = decode_rows(await calls.call_owner(context, link, _FETCH, request))
+    edges = np.cumsum(rows.row_counts)[:-1]
+    spans = map(Entries, np.split(rows.seconds, edges), np.split(rows.values, edges))
+    return dict(zip(sensor_ids, spans, strict=False))
+
+
+class EntryAnswers:
+    """Completes the answers about radio readings. A link without a commit costs nothing."""
+
+    def __init__(self, context: NodeContext, served: ServedLinks, workers: WorkerPool) -> None:
+        self._served, self._workers = served, workers
+        _FETCH.register_handler(context.transport, self._answer_fetch)
+
+    async def list_pieces(
+        self, served: ServedLink, addresses: Iterable[int], period: Range, revision: int
+    ) -> dict[int, list[Piece]]:
+        """Return the pieces of the installations that have entries in `period`, by address."""
+        if not revision:
+            return {}
+        reader = await served.entries.create_reader(revision)
+        ranges = _list_entry_ranges(served, reader, addresses)
+
+        def split_ranges() -> dict[int, list[Piece]]:
+            return {
+                sensor.address: pieces
+                for sensor, start, end in ranges
+                if (
+                    pieces := reader.split_range(
+                        sensor.sensor_id, max(start, period[0]), min(end, period[1])
+                    )
+                )
+            }
+
+        return await self._workers.run_sized(split_ranges, sensor_count=len(ranges))
+
+    async def find_latest(
+        self, served: ServedLink, addresses: Iterable[int]
+    ) -> dict[int, LatestReport]:
+        """Return the last entry of each installation that has one, by address."""
+        if not served.entries.revision:
+            return {}
+        ranges = _list_entry_ranges(served, await served.entries.create_reader(), addresses)
+        found = await served.entries.find_last_entries(
+            (each.sensor_id, end) for each, _, end in ranges
+        )
+        now = served.estimate_second()
+        return {
+            sensor.address: LatestReport(*entry, max(0, now - entry[0]), error_bound=0.0)
+            for sensor, start, end in ranges
+            if (entry := found.get((sensor.sensor_id, end))) and entry[0] >= start
+        }
+
+    async def complete_reports(self, served: ServedLink, reports: dict[int, SensorReport]) -> None:
+        """Begin each series with its entries, and give it their age unless it has another."""
+        period, revision = (MIN_SECOND, MAX_SECOND), served.entries.revision
+        pieces = await self.list_pieces(served, reports, period, revision)
+        for address, latest in (await self.find_latest(served, pieces)).items():
+            reports[address].series_start = pieces[address][0].start
+            if reports[address].age is None:
+                reports[address].age = compute_delay(served.source.sensors[address], latest.age)
+
+    async def complete_extremes(
+        self,
+        served: ServedLink,
+        reports: dict[int, ExtremesReport],
+        period: Range,
+        flagged: Mapping[int, Sequence[Range]],
+    ) -> None:
+        """Add the valid entries in and before `period`, which precede any radio reading."""
+        if not served.entries.revision:
+            return
+        reader = await served.entries.create_reader()
+        for sensor, start, end in _list_entry_ranges(served, reader, reports):
+            arguments = reader, (sensor, start, end), period, flagged.get(sensor.address, ())
+            await self._workers.run_function(_add_extremes, reports[sensor.address], *arguments)
+
+    async def _answer_fetch(self, request: _FetchRequest) -> bytes:
+        served = await self._served.confirm_link(request.link)
+        reader = await served.entries.create_reader()
+
+        def read_sensor(sensor_id: str) -> Entries:
+            previous = request.includes_previous and reader.find_entry(
+                sensor_id, MIN_SECOND, request.start, is_last=True
+            )
+            start = previous[0] if previous else request.start
+            return reader.read_entries(sensor_id, start, request.end)
+
+        def read_sensors() -> bytes:
+            spans = list(map(read_sensor, request.sensor_ids))
+            seconds, values = map(np.concatenate, zip(NO_ENTRIES, *spans, strict=True))
+            return encode_rows(SparseRows([each.seconds.size for each in spans], seconds, values))
+
+        return await self._workers.run_function(read_sensors)
+
+
+def _list_entry_ranges(
+    served: ServedLink, reader: EntryReader, addresses: Iterable[int]
+) -> list[_EntryRange]:
+    sensors = map(served.source.sensors.__getitem__, addresses)
+    return [
+        (sensor, *served.source.get_series(sensor.address).get_entry_range())
+        for sensor in sensors
+        if reader.index.has_sensor(sensor.sensor_id)
+    ]
+
+
+def _add_extremes(
+    report: ExtremesReport,
+    reader: EntryReader,
+    entry_range: _EntryRange,
+    period: Range,
+    flagged: Sequence[Range],
+) -> None:
+    sensor, start, end = entry_range
+    find_invalid = partial(find_invalid_entries, sensor, flagged)
+    find_entry = partial(reader.find_entry, sensor.sensor_id, find_invalid=find_invalid)
+    bounds = max(start, period[0]), min(end, period[1])
+    first, last = find_entry(*bounds, is_last=False), find_entry(*bounds, is_last=True)
+    if not (report.baseline and report.baseline[0] < period[0]):
+        previous = find_entry(start, min(end, period[0]), is_last=True)
+        report.baseline = previous or first or report.baseline
+    if first and last:
+        report.known = first[0], report.known[1] if report.known else last[0] + 1
+        report.last = report.last or last

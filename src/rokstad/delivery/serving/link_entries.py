@@ -1,0 +1,125 @@
+"""The entries of an owned link. Their index is built on demand, so no failover waits for it."""
+
+import asyncio
+from collections.abc import Iterable, Mapping
+
+from rokstad.delivery.serving.workers import WorkerPool
+from rokstad.errors import UnavailableError
+from rokstad.protocol.records import ENTRY_PAGE_PREFIX, ChunkHeader
+from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
+from rokstad.series.entry_commits import decode_page
+from rokstad.series.entry_index import EntryIndex
+from rokstad.series.entry_reader import EntryReader
+from rokstad.storage.entry_parts import Entries
+from rokstad.storage.store import Store
+
+
+class LinkEntries:
+    """Follows the pages among `chunks`, which are the link's majority-durable headers."""
+
+    def __init__(
+        self, store: Store, link: str, chunks: Mapping[str, ChunkHeader], workers: WorkerPool
+    ) -> None:
+        self._store, self._link, self._chunks, self._workers = store, link, chunks, workers
+        self._index = EntryIndex()
+        # By the key of a page: the numbers of its commits that are durable, and that are indexed.
+        self._durable_counts: dict[str, int] = {}
+        self._indexed_counts: dict[str, int] = {}
+        # The number of the link's commits. It needs no index.
+        self.revision = 0
+        self._update: asyncio.Task[None] | None = None
+        # By sensor id and end: the sensor's version in the index, and its last entry.
+        self._latest: dict[tuple[str, int], tuple[object, tuple[int, float] | None]] = {}
+        self.scan_pages()
+
+    @property
+    def index(self) -> EntryIndex | None:
+        """The index, unless it lacks a commit."""
+        return self._index if self._index.revision >= self.revision else None
+
+    def scan_pages(self) -> bool:
+        """Take a change of the headers, and return whether there are new commits."""
+        self._durable_counts = {
+            key: header.end
+            for key, header in self._chunks.items()
+            if key.startswith(ENTRY_PAGE_PREFIX)
+        }
+        previous, self.revision = self.revision, sum(self._durable_counts.values())
+        return self.revision != previous
+
+    async def get_index(self) -> EntryIndex:
+        """Return an index with the commits so far, or raise UnavailableError."""
+        revision = self.revision
+        while self._index.revision < revision:
+            if self._update is None or self._update.done():
+                # A cancelled caller must not interrupt it, since its thread would continue.
+                self._update = asyncio.create_task(
+                    self._workers.run_function(self._index_pages, self._durable_counts)
+                )
+                self._update.add_done_callback(lambda task: task.cancelled() or task.exception())
+            await asyncio.shield(self._update)
+        return self._index
+
+    async def create_reader(self, revision: int | None = None) -> EntryReader:
+        """Return a reader of `revision`, by default the newest. Use it on a worker thread."""
+        if revision is not None and revision > self.revision:
+            raise UnavailableError(f"its owner lacks revision {revision} of its entries")
+        return EntryReader(self._store, self._link, await self.get_index(), revision)
+
+    async def read_entries(
+        self,
+        sensor_ids: Iterable[str],
+        start: int,
+        end: int,
+        max_rows: int | None = None,
+        revision: int | None = None,
+    ) -> dict[str, Entries]:
+        """Return each sensor's entries within `[start, end)`, or the first `max_rows` of them."""
+        reader = await self.create_reader(revision)
+        return await self._workers.run_function(
+            lambda: {each: reader.read_entries(each, start, end, max_rows) for each in sensor_ids}
+        )
+
+    async def read_latest(
+        self, sensor_ids: Iterable[str], end: int = MAX_SECOND
+    ) -> dict[str, tuple[int, float]]:
+        """Return the second and the value of each sensor's last entry before `end`, if any."""
+        found = await self.find_last_entries([(each, end) for each in sensor_ids])
+        return {sensor_id: entry for (sensor_id, _), entry in found.items()}
+
+    async def find_last_entries(
+        self, keys: Iterable[tuple[str, int]]
+    ) -> dict[tuple[str, int], tuple[int, float]]:
+        """Like `read_latest`, for pairs of a sensor id and an end."""
+        reader = await self.create_reader()
+        index = reader.index
+        versions = {
+            key: (index, index.get_sensor_version(key[0], reader.revision))
+            for key in keys
+            if index.has_sensor(key[0])
+        }
+        found = {key: self._latest.get(key, (None, None)) for key in versions}
+
+        def find_entries() -> None:
+            for sensor_id, end in outdated:
+                entry = reader.find_entry(sensor_id, MIN_SECOND, end, is_last=True)
+                found[sensor_id, end] = versions[sensor_id, end], entry
+
+        if outdated := [key for key, version in versions.items() if found[key][0] != version]:
+            await self._workers.run_function(find_entries)
+            # Each sensor keeps the results of one call, so that arbitrary ends take no memory.
+            replaced_ids = {sensor_id for sensor_id, _ in outdated}
+            self._latest = {
+                k: v for k, v in self._latest.items() if k[0] not in replaced_ids
+            } | found
+        return {key: entry for key, (_, entry) in found.items() if entry}
+
+    def _index_pages(self, counts: dict[str, int]) -> None:
+        commits = []
+        for key, count in counts.items():
+            if (indexed_count := self._indexed_counts.get(key, 0)) < count:
+                chunks = self._store.read_chunks(self._link, [key])
+                if not chunks or chunks[0].header.end < count:
+                    raise UnavailableError("its owner is repairing its copy of the entries")
+                commits += decode_page(chunks[0])[indexed_count:count]
+        self._index, self._indexed_counts = self._index.add_commits(commits), counts

@@ -1,0 +1,1 @@
+"""The write path of loaded and manual readings."""

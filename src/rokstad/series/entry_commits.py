@@ -1,0 +1,75 @@
+"""The commits that make parts visible or withdraw them, and the pages that store the commits.
+
+A page is a chunk to which one owner appends, so replicas merge pages by union and by length. A
+link's summary has a header per page, not per commit.
+"""
+
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+import pyarrow as pa
+
+from rokstad.configuration.register import Author
+from rokstad.protocol.records import ChunkHeader, LogChunk
+from rokstad.series.entries import LoadKind
+from rokstad.storage.entry_parts import ALL_SECONDS, Part, Run
+
+_codec = pa.Codec("zstd")
+
+
+class Load(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the commits of one command share, on all its links."""
+
+    load_id: str
+    kind: LoadKind
+    author: Author
+    source: str
+    # Random. The copies of a request that was repeated after a lost reply have the same one.
+    request_id: int
+
+
+class Commit(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One link's share of a load.
+
+    A write has the runs of its staged `parts` by key, or one small part `inline`. A withdrawal
+    removes the earlier commits of `withdrawn_load_id`, or the earlier entries in `withdrawn_run`.
+    """
+
+    load: Load
+    parts: dict[str, list[Run]] = {}
+    inline: Part | None = None
+    withdrawn_load_id: str | None = None
+    withdrawn_run: Run | None = None
+    epoch_number: int = 0
+    # One more than the number of commits that the owner had.
+    revision: int = 0
+    # The numbers of rows, of new rows, of unchanged rows and of corrected rows.
+    counts: tuple[int, int, int, int] = (0, 0, 0, 0)
+
+    @property
+    def rank(self) -> tuple[int, int, int]:
+        """The greatest wins. A write that timed out can surface later, below its successors."""
+        return self.epoch_number, self.revision, self.load.request_id
+
+    def list_runs(self) -> list[Run]:
+        """Return the runs that it writes, or `withdrawn_run`."""
+        if self.withdrawn_run:
+            return [self.withdrawn_run]
+        return (
+            self.inline.runs if self.inline else [r for runs in self.parts.values() for r in runs]
+        )
+
+
+def encode_page(key: str, recorded_at: float, commits: Sequence[Commit]) -> LogChunk:
+    """Return the chunk of a page that was begun at `recorded_at`."""
+    data = msgspec.msgpack.encode(commits)
+    payload = msgspec.msgpack.encode((1, len(data), _codec.compress(data, asbytes=True)))
+    header = ChunkHeader(key, 0, len(commits), (recorded_at, recorded_at), ALL_SECONDS)
+    return LogChunk(header, payload)
+
+
+def decode_page(chunk: LogChunk) -> list[Commit]:
+    """Return the commits of a result of `encode_page`."""
+    _, byte_count, data = msgspec.msgpack.decode(chunk.payload, type=tuple[Literal[1], int, bytes])
+    return msgspec.msgpack.decode(_codec.decompress(data, byte_count), type=list[Commit])

@@ -1,0 +1,204 @@
+"""Which commits supply the entries of a link's sensors. No I/O.
+
+The index only grows, so a thread can read it as of any revision while commits are added.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Sequence
+from operator import attrgetter
+from typing import NamedTuple
+
+import numpy as np
+
+from rokstad.arrays import BoolArray, IntArray
+from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
+from rokstad.series.entries import EntryChange, LoadInfo
+from rokstad.series.entry_commits import Commit
+from rokstad.storage.entry_parts import Run
+
+# The columns of a sensor's table of runs. `PART` indexes `EntryIndex.part_keys`.
+START, END, ROW_COUNT, COMMIT, PART, OFFSET = range(6)
+# The `PART` of one inline entry, whose `OFFSET` has its value's bits, and of a withdrawn range.
+INLINE, WITHDRAWN = -1, -2
+
+_NO_RUNS = np.empty((0, 6), np.int64)
+# A range is read in pieces of about this many rows.
+_PIECE_ROWS = 200_000
+
+
+class Piece(NamedTuple):
+    """Seconds `[start, end)` with about `row_count` rows, and none between two pieces."""
+
+    start: int
+    end: int
+    row_count: int
+
+
+class EntryIndex:
+    """The commits of one link, by rank. Revision `n` has the first `n` of them."""
+
+    def __init__(self, commits: Iterable[Commit] = ()) -> None:
+        self.commits: list[Commit] = []
+        self.part_keys: list[str] = []
+        self._tables: dict[str, IntArray] = {}
+        # The indices of the commits, by load id and by request id.
+        self._load_indices: dict[str, list[int]] = defaultdict(list)
+        self._request_indices: dict[int, int] = {}
+        # By the index of a withdrawal of a load: those of the commits that it removed.
+        self._withdrawals: dict[int, list[int]] = {}
+        self._withdrawn_indices: set[int] = set()
+        self._last_withdrawal_index = -1
+        self._append_commits(sorted(commits, key=attrgetter("rank")))
+
+    @property
+    def revision(self) -> int:
+        return len(self.commits)
+
+    def add_commits(self, commits: Sequence[Commit]) -> "EntryIndex":
+        """Return this index with `commits`, or a new one if they do not rank above its own."""
+        commits = sorted(commits, key=attrgetter("rank"))
+        if commits and self.commits and commits[0].rank < self.commits[-1].rank:
+            return EntryIndex([*self.commits, *commits])
+        self._append_commits(commits)
+        return self
+
+    def has_sensor(self, sensor_id: str) -> bool:
+        """Return whether any commit has written an entry of the sensor."""
+        return sensor_id in self._tables
+
+    def get_end(self, sensor_id: str) -> int:
+        """Return a second at and after which the sensor has no entry."""
+        runs = self._tables.get(sensor_id, _NO_RUNS)
+        return int(runs[runs[:, PART] != WITHDRAWN, END].max(initial=MIN_SECOND))
+
+    def get_sensor_version(self, sensor_id: str, revision: int) -> int:
+        """Return a revision, up to `revision`, since which the sensor's entries are unchanged."""
+        last_index = max([self._tables[sensor_id].item(-1, COMMIT), self._last_withdrawal_index])
+        return min(last_index + 1, revision)
+
+    def find_request(self, request_id: int) -> Commit | None:
+        index = self._request_indices.get(request_id)
+        return None if index is None else self.commits[index]
+
+    def find_load(self, load_id: str, *, includes_withdrawn: bool = False) -> list[int]:
+        """Return the indices of the commits of a load."""
+        indices = self._load_indices.get(load_id, ())
+        return [i for i in indices if includes_withdrawn or i not in self._withdrawn_indices]
+
+    def find_withdrawn(self, commit_indices: IntArray, revision: int) -> BoolArray:
+        """Return whether each of `commit_indices` belongs to a load that `revision` lacks."""
+        withdrawals = self._withdrawals.copy().items()
+        removed = [each for index, targets in withdrawals if index < revision for each in targets]
+        return np.isin(commit_indices, removed)
+
+    def select_runs(
+        self,
+        sensor_id: str,
+        start: int,
+        end: int,
+        revision: int,
+        *,
+        includes_withdrawn: bool = False,
+    ) -> IntArray:
+        """Return the rows of the sensor's table that overlap `[start, end)`, by their start."""
+        runs = self._tables.get(sensor_id, _NO_RUNS)
+        if start >= end:
+            return _NO_RUNS
+        runs = runs[(runs[:, START] < end) & (runs[:, END] > start) & (runs[:, COMMIT] < revision)]
+        if self._withdrawals and not includes_withdrawn:
+            runs = runs[~self.find_withdrawn(runs[:, COMMIT], revision)]
+        return runs[np.argsort(runs[:, START], kind="stable")]
+
+    def list_changes(self, after_revision: int) -> list[EntryChange]:
+        """Return ranges that cover all changes since the link had `after_revision` commits."""
+        commits, first = self.commits.copy(), after_revision
+        # A commit that is later in the list than when it was written follows one that has surfaced.
+        for index in reversed(range(len(commits))):
+            if index < first:
+                break
+            first = min(first, commits[index].revision - 1)
+        return [
+            EntryChange(
+                run.sensor_id, run.start, run.end, index + 1, load.kind, load.author.recorded_at
+            )
+            for index in range(first, len(commits))
+            for load in [commits[index].load]
+            for run in self.list_changed_runs(index)
+        ]
+
+    def list_changed_runs(self, commit_index: int) -> list[Run]:
+        """Return the runs that a commit has written or withdrawn."""
+        indices = self._withdrawals.get(commit_index, [commit_index])
+        return [run for index in indices for run in self.commits[index].list_runs()]
+
+    def describe_loads(self, sensor_ids: Collection[str], limit: int) -> list[tuple[int, LoadInfo]]:
+        """Return the request id and the description of the newest commits of `sensor_ids`."""
+        loads: list[tuple[int, LoadInfo]] = []
+        for index in reversed(range(self.revision)):
+            if len(loads) >= limit:
+                break
+            if runs := [
+                run for run in self.list_changed_runs(index) if run.sensor_id in sensor_ids
+            ]:
+                load = self.commits[index].load
+                info = LoadInfo(
+                    load.load_id,
+                    load.kind,
+                    load.author.user,
+                    load.author.recorded_at,
+                    load.author.reason,
+                    load.source,
+                    sensor_count=len({run.sensor_id for run in runs}),
+                    row_count=sum(run.row_count for run in runs),
+                    start=min(run.start for run in runs),
+                    end=max(run.end for run in runs),
+                    is_withdrawn=index in self._withdrawn_indices,
+                    withdrawn_load_id=self.commits[index].withdrawn_load_id,
+                )
+                loads.append((load.request_id, info))
+        return loads
+
+    def _append_commits(self, commits: Sequence[Commit]) -> None:
+        rows: dict[str, list[int]] = defaultdict(list)
+        for index, commit in enumerate(commits, self.revision):
+            if commit.withdrawn_load_id is not None:
+                self._withdrawals[index] = self.find_load(commit.withdrawn_load_id)
+                self._withdrawn_indices.update(self._withdrawals[index])
+                self._last_withdrawal_index = index
+            elif run := commit.withdrawn_run:
+                rows[run.sensor_id] += run.start, run.end, 0, index, WITHDRAWN, 0
+            elif part := commit.inline:
+                entries = part.decode_entries()
+                ids = (run.sensor_id for run in part.runs for _ in range(run.row_count))
+                columns = entries.seconds.tolist(), entries.values.view(np.int64).tolist()
+                for sensor_id, second, bits in zip(ids, *columns, strict=True):
+                    rows[sensor_id] += second, second + 1, 1, index, INLINE, bits
+            for key, runs in commit.parts.items():
+                offset, part_index = 0, len(self.part_keys)
+                self.part_keys.append(key)
+                for run in runs:
+                    fields = run.start, run.end, run.row_count, index, part_index, offset
+                    rows[run.sensor_id] += fields
+                    offset += run.row_count
+            self._load_indices[commit.load.load_id].append(index)
+            self._request_indices[commit.load.request_id] = index
+        for sensor_id, values in rows.items():
+            added = np.array(values, np.int64).reshape(-1, 6)
+            self._tables[sensor_id] = np.vstack([self._tables.get(sensor_id, _NO_RUNS), added])
+        # Readers take the revision first, so it changes last.
+        self.commits += commits
+
+
+def split_runs(
+    runs: IntArray, start: int = MIN_SECOND, end: int = MAX_SECOND, row_count: int = _PIECE_ROWS
+) -> list[Piece]:
+    """Return pieces that cover the entries of a result of `select_runs` within `[start, end)`."""
+    if not (runs := runs[runs[:, PART] != WITHDRAWN]).size:
+        return []
+    starts, ends = np.maximum(runs[:, START], start), np.minimum(runs[:, END], end)
+    counts = np.ceil(runs[:, ROW_COUNT] * ((ends - starts) / (runs[:, END] - runs[:, START])))
+    # A piece begins with the first run of a second, after each multiple of `row_count`.
+    groups = ((np.cumsum(counts) - counts) // row_count)[starts.searchsorted(starts)]
+    firsts = np.flatnonzero(np.diff(groups, prepend=-1))
+    edges = [*starts[firsts].tolist(), int(ends.max())]
+    return list(map(Piece, edges, edges[1:], np.add.reduceat(counts, firsts).astype(int).tolist()))
