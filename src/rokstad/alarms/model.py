@@ -196,6 +196,8 @@ class Alarm(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_precise_message: bool = False
     # The counted occurrences of which no reading has arrived.
     estimates: tuple[Estimate, ...] = ()
+    # The greatest `time_error` of the readings at which it began, was raised, peaked or ended.
+    time_error: int = 0
 
     @property
     def max_severity(self) -> Severity:

@@ -28,9 +28,11 @@ from rokstad.alarms.model import (
 from rokstad.alarms.rules import LIMIT_LABELS, SEVERITY_RANKS, Severity
 from rokstad.alarms.shelves import ConditionShelf, SeriesShelves
 from rokstad.protocol.ranges import Range, find_gaps
+from rokstad.protocol.records import LinkSummary
 from rokstad.protocol.seconds import MIN_SECOND
 from rokstad.series.continuity import Series
 from rokstad.series.register import get_installed_range, has_end
+from rokstad.storage.time_errors import clip_time_errors
 
 # The comments that an alarm shows besides that of its acknowledgement. The log has all.
 _MAX_COMMENT_COUNT = 5
@@ -62,6 +64,8 @@ class AlarmTable:
         self._newest_addresses: dict[int, int] = {}
         # For each dam: the end of its last installation on the link.
         self._dam_ends: dict[str, float] = {}
+        # The summary of the stored readings, if they can have uncertain times.
+        self.summary = LinkSummary()
         self._index_alarms(alarms)
 
     def set_series(self, series_by_address: Sequence[Series]) -> None:
@@ -115,7 +119,7 @@ class AlarmTable:
     def put_alarm(self, alarm: Alarm) -> None:
         """Add `alarm`, or replace the one with its id, without an event."""
         address, condition = key = self.get_key(alarm.address, alarm.trigger.condition)
-        alarms = self._alarms.setdefault(key, [])
+        alarms, alarm = self._alarms.setdefault(key, []), self._add_time_error(alarm)
         alarms[:] = ({each.id: each for each in alarms} | {alarm.id: alarm}).values()
         if alarm.estimates:
             self.estimated_addresses.add(address)
@@ -637,6 +641,16 @@ class AlarmTable:
             estimates=tuple(each.estimate for each in excursions if each.estimate),
         )
 
+    def _add_time_error(self, alarm: Alarm) -> Alarm:
+        time_errors, time_error = self.summary.time_errors, alarm.time_error
+        newest_address = self._newest_addresses.get(alarm.address, alarm.address)
+        for address in time_errors.keys() & {alarm.address, newest_address}:
+            seconds = alarm.started_at, alarm.last_raise.second, alarm.peak.second, alarm.cleared_at
+            for second in filter(None, seconds):
+                for each in clip_time_errors(time_errors[address], second, second + 1):
+                    time_error = max(time_error, each.time_error)
+        return alarm if time_error == alarm.time_error else replace(alarm, time_error=time_error)
+
     def _record_event(
         self,
         event_type: EventType,
@@ -645,6 +659,7 @@ class AlarmTable:
         now: float,
         response: Acknowledgement | None = None,
     ) -> None:
+        alarm = self._add_time_error(alarm)
         event = AlarmEvent(0, event_type, now, alarm, sample, response)
         alarms = self.list_alarms(alarm.address, alarm.trigger.condition)
         current = next((each for each in alarms if each.id == alarm.id), None)

@@ -14,6 +14,7 @@ from rokstad.codec.quantizer import compute_decimal_count
 from rokstad.configuration.actions import OperatorAction
 from rokstad.delivery.views import JsonFloat, convert_to_json_float
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.series.time_errors import convert_time_error, format_time_error
 
 
 @dataclass(slots=True)
@@ -57,6 +58,7 @@ class AlarmView:
     shelved_by: str | None
     shelved_until: datetime | None
     shelf_comment: str
+    time_error_seconds: JsonFloat | None = None
 
 
 @dataclass(slots=True)
@@ -138,11 +140,15 @@ def create_alarm_view(alarm: Alarm, sensors: Sequence[SensorInfo]) -> AlarmView:
     """Return the view of `alarm`. `sensors` is its link's inventory, indexed by address."""
     sensor = None if alarm.address == LINK_ADDRESS else sensors[alarm.address]
     acknowledgement, shelf = alarm.acknowledgement, alarm.shelf
+    time_error_seconds = convert_time_error(alarm.time_error)
+    message = _format_message(alarm, sensor)
+    if alarm.time_error:
+        message += f"; its times are uncertain by {format_time_error(time_error_seconds)}"
     return AlarmView(
         id=alarm.id,
         condition=alarm.trigger.condition,
         severity=alarm.trigger.severity,
-        message=_format_message(alarm, sensor),
+        message=message,
         rule=alarm.trigger.rule,
         dams=list_dams(alarm, sensors),
         link=sensors[0].link,
@@ -170,6 +176,7 @@ def create_alarm_view(alarm: Alarm, sensors: Sequence[SensorInfo]) -> AlarmView:
         shelved_by=shelf.response.user if shelf else None,
         shelved_until=_convert_time(shelf.expiry_time) if shelf else None,
         shelf_comment=shelf.response.comment if shelf else "",
+        time_error_seconds=convert_to_json_float(time_error_seconds),
     )
 
 

@@ -39,3 +39,8 @@ def find_time_errors(
 def convert_time_error(time_error: int) -> float:
     """Return the bound in seconds, which is NaN for an exact time and infinite if it is unknown."""
     return {0: math.nan, UNKNOWN_TIME_ERROR: math.inf}.get(time_error, 2.0**time_error)
+
+
+def format_time_error(seconds: float) -> str:
+    """Return a bound from `convert_time_error` as the words after "uncertain by"."""
+    return "an unknown amount" if math.isinf(seconds) else f"up to {seconds:,.0f} s"

@@ -199,6 +199,7 @@ class LinkWorker(LinkEvaluator):
     def _load_state(self, group: asyncio.TaskGroup) -> None:
         resources, states = self._resources, self.owned.summary.states
         self.state = LinkAlarmState(self._link, {key: each.value for key, each in states.items()})
+        self.state.table.summary = self.owned.summary
         self.committer = StateCommitter(
             resources.data_plane, self.owned, self._checkpoint, self.state,
             on_commit=self._announce_entries, is_awaited=self.feed.wakeup.is_set,

@@ -26,7 +26,7 @@ from rokstad.delivery.serving.shared_streams import CheckpointedBatch
 from rokstad.delivery.serving.workers import MAX_INLINE_ROWS, WorkerPool
 from rokstad.delivery.snapshots import decode_snapshot
 from rokstad.delivery.times import parse_time_range
-from rokstad.errors import InvalidInputError
+from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.web.api.admission import Admission, Reservations
 from rokstad.web.api.limits import MAX_PARQUET_ROWS, MAX_SNAPSHOT_HEADER_BYTES
@@ -167,11 +167,42 @@ async def _answer_query(
     if parameters.format is not formats.ResultFormat.JSON:
         headers["Content-Disposition"] = f'attachment; filename="readings.{parameters.format}"'
     batches = delivery.execute_query(plan, is_packed=is_packed)
+    if schema.names == SHORT_INTERVAL_SCHEMA.names:
+        batches = await _refuse_uncertain_rows(batches)
     chunks = _encode_result(workers, batches, encoder, row_count)
     if plan.short_read and plan.short_read.spans and row_count <= MAX_INLINE_ROWS:
         content = b"".join([chunk async for chunk in chunks])
         return Response(content, headers=headers, media_type=encoder.media_type)
     return ChunkedResponse(prefetch_chunks(chunks, prefetch_bytes), encoder.media_type, headers)
+
+
+async def _refuse_uncertain_rows(
+    batches: AsyncGenerator[pa.RecordBatch, None],
+) -> AsyncGenerator[pa.RecordBatch, None]:
+    """Fail where a result would hide an uncertain time.
+
+    The first batch fails before the headers, so a client that continues the result gets the reason.
+    """
+
+    async def iterate_batches(batch: pa.RecordBatch | None) -> AsyncGenerator[pa.RecordBatch, None]:
+        async with aclosing(batches):
+            while batch is not None:
+                if has_uncertain_rows(batch):
+                    raise UnavailableError(reason)
+                yield batch
+                batch = await anext(batches, None)
+
+    def has_uncertain_rows(batch: pa.RecordBatch) -> bool:
+        return bool(batch["time_error_seconds"].null_count < batch.num_rows)
+
+    reason = (
+        "the result has readings whose time is uncertain, which format 'arrow' shows only with "
+        "column=time_error_seconds; pass that, or upgrade the Python client"
+    )
+    if (first := await anext(batches, None)) is not None and has_uncertain_rows(first):
+        await batches.aclose()
+        raise InvalidInputError(reason)
+    return iterate_batches(first)
 
 
 def _iterate_texts(

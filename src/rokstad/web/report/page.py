@@ -17,6 +17,7 @@ from rokstad.delivery.register_views import build_annotation_list, build_install
 from rokstad.delivery.times import convert_to_datetime, format_duration
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
+from rokstad.series.time_errors import format_time_error
 from rokstad.web.report.alarm_history import AlarmHistory
 from rokstad.web.report.plots import HEIGHT, WIDTH, Plot
 from rokstad.web.report.readings import (
@@ -75,6 +76,7 @@ def render_report(report: Report) -> str:
         "time": format_time,
         "duration": format_duration,
         "reading": _format_reading,
+        "time_error": format_time_error,
         "grouped": "{:,}".format,
     }
     environment.tests["in_period"] = is_in_period

@@ -43,6 +43,8 @@ class Aggregate(msgspec.Struct, frozen=True):
     undecoded_count: int = 0
     lost_count: int = 0
     invalid_count: int = 0
+    uncertain_count: int = 0
+    time_error_seconds: float | None = None
 
 
 @dataclass(frozen=True)
