@@ -111,6 +111,18 @@ def test_flash_that_lacks_collected_seconds_is_stored_apart(is_restored, max_pac
     rival.assert_acknowledged_samples_are_stored(700)
 
 
+def test_restored_flash_first_sends_its_seconds_after_the_end_of_the_series():
+    run = LinkRun(create_values(3, 900), max_age=20).run_until(300)
+    flash = copy_flash(run)
+    run.run_until(400).field.devices[0].reboot(START + 9999)
+    series_end = run.run_until(500).summary.covered[0][-1][1]
+    rival = Rival(run, flash=flash)
+    starts = [block.start for block in run.run_until(880).branch_blocks]
+    first_older_index = next(index for index, start in enumerate(starts) if start < series_end)
+    assert starts[0] == series_end and run.branch_blocks[first_older_index - 1].end > START + 500
+    rival.assert_acknowledged_samples_are_stored(800)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clone has the same stream")
 def test_clone_of_a_running_sensor_is_stored_apart():
     run = LinkRun(create_values(3, 600), max_age=20).run_until(200)

@@ -4,6 +4,7 @@ import json
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.cursor import Cursor
@@ -20,7 +21,7 @@ from rokstad.errors import InvalidInputError
 from rokstad.notifications.mqtt.messages import FEED_SCHEMA, PayloadEncoder
 from rokstad.protocol.records import LinkSummary, SeriesStart
 from rokstad.protocol.streams import UNKNOWN_TIME_ERROR
-from rokstad.series.branch_inclusions import format_branch, parse_branch
+from rokstad.series.branch_inclusions import find_downtime_ends, format_branch, parse_branch
 from rokstad.series.branches import BranchRecorder
 from rokstad.series.corrections import Inclusion, include_readings
 from rokstad.series.view import SeriesView
@@ -75,9 +76,12 @@ class Devices(Register):
         self.harness.commit_records(LINK, *view.convert_collected_records(records))
         return format_branch(branch.stream_id)
 
-    def include_branch(self, name, start=None, end=None):
+    def include_branch(self, name, start=None, end=None, now=0):
         inclusion = Inclusion(LINK, 0, start, end, parse_branch(name, 0))
         reports = self.report_installations()
+        if sources := reports[0].sources:
+            sources = find_downtime_ends(sources, self.harness.store, LINK, now)
+            reports[0] = replace(reports[0], sources=sources)
         self.set_configuration(include_readings(self.configuration, reports, inclusion, AUTHOR))
 
     def list_branch_exclusions(self):
@@ -130,7 +134,6 @@ def test_fork_replaces_readings_only_from_a_given_start_and_can_be_reversed():
     assert devices.list_branch_exclusions() == [(name, 10, 40)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy's downtime has blocks")
 def test_inclusion_of_a_restored_flash_reports_the_undelivered_seconds_as_lost():
     devices = Devices()
     devices.collect_stream(ROOT, 0, 20, 1)
@@ -139,6 +142,38 @@ def test_inclusion_of_a_restored_flash_reports_the_undelivered_seconds_as_lost()
     devices.harness.commit_records(LINK, create_block(parse_branch(name, 0), 30, [2] * 10))
     devices.include_branch(name)
     assert [row[3] for row in devices.read_query()[20:]] == ["lost"] * 10 + ["ok"] * 10
+
+
+def test_inclusion_before_the_end_of_the_downtime_is_stored_begins_at_the_present():
+    devices = Devices()
+    devices.collect_stream(ROOT, 0, 20, 1)
+    name = devices.collect_stream(create_stream(ROOT, 10), 10, 25, math.nan)
+    devices.include_branch(name, now=35)
+    devices.harness.commit_records(
+        LINK, create_block(parse_branch(name, 0), 25, [math.nan] * 5 + [2] * 10)
+    )
+    assert [row[3] for row in devices.read_query()[20:]] == ["lost"] * 15 + ["ok"] * 5
+    devices.include_branch(name, start=30, end=35)
+    assert [row[3] for row in devices.read_query()[20:]] == ["lost"] * 10 + ["ok"] * 10
+
+
+def test_downtime_of_a_returning_first_flash_does_not_hide_a_loss():
+    devices = Devices()
+    devices.collect_stream(ROOT, 0, 10, 1)
+    devices.include_branch(devices.collect_stream(create_stream(None, 10), 10, 20, 2))
+    devices.collect_stream(create_stream(ROOT, 10), 10, 30, math.nan)
+    devices.harness.commit_records(LINK, create_block(0, 30, [1] * 10))
+    devices.include_branch("first")
+    assert [row[3] for row in devices.read_query()] == ["ok"] * 20 + ["lost"] * 10 + ["ok"] * 10
+
+
+def test_running_device_without_a_sample_at_the_inclusion_loses_no_second():
+    devices = Devices()
+    devices.collect_stream(ROOT, 0, 20, 1)
+    name = devices.collect_stream(create_stream(ROOT, 10), 10, 15, 2)
+    devices.harness.commit_records(LINK, create_block(parse_branch(name, 0), 15, [math.nan] * 10))
+    devices.include_branch(name, now=30)
+    assert [row[3] for row in devices.read_query()[20:]] == ["no_reading"] * 5
 
 
 def test_inclusion_ends_the_wait_for_a_first_sample_that_was_never_reported():

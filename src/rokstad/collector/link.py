@@ -150,7 +150,9 @@ class LinkCollector:
         self._records += load_streams(table, branches, second)
         decoder = Decoder(self._risk, self._statistics.counters)
         self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
-        self._others = SecondDevices(config, summary, repairing or {}, self.receiver, decoder)
+        self._others = SecondDevices(
+            config, summary, repairing or {}, self.receiver, decoder, self._series
+        )
         for branch in branches:
             if branch.stream_id != branch.address and branch.address in self._memory.duplicates:
                 self._others.record_branch(branch, second, is_heard=True)

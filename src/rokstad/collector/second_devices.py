@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
+from rokstad.codec.quantizer import ABSENT, MISSING, OVERWRITTEN
 from rokstad.collector.coverage import UNBOUNDED, Series
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import ReportVerified, Slot, get_block_id
@@ -56,6 +56,9 @@ class _Device:
     # When its next acknowledgement is due.
     acknowledgement_second: int
     needs_bounds: bool = True
+    # Until it has sent a reading, it is collected from the end of the series, where an inclusion
+    # continues. Its older samples can take hours.
+    priority_start: int | None = None
     miss_count: int = 0
     # The last body's bytes per symbol.
     symbol_size: float = 1.0
@@ -66,7 +69,7 @@ class SecondDevices:
 
     def __init__(
         self, config: LinkConfig, summary: LinkSummary, repairing: Mapping[int, Sequence[Range]],
-        receiver: Receiver, decoder: Decoder,
+        receiver: Receiver, decoder: Decoder, followed: Sequence[Series],
     ) -> None:  # fmt: skip
         self._sensors, self._receiver, self._decoder = config.sensors, receiver, decoder
         self._block_length, self._airtime = (
@@ -79,6 +82,7 @@ class SecondDevices:
             if key >= MIN_BRANCH_ID and branch.address < len(config.sensors)
         }
         self._devices: dict[int, _Device] = {}
+        self._followed = followed
 
     def list_addresses(self) -> list[int]:
         """Return the addresses at which a second device has been heard recently."""
@@ -92,7 +96,8 @@ class SecondDevices:
         if device := self._devices.get(key):
             device.stream_id = stream_id
         elif is_heard:
-            self._devices[key] = _Device(key, stream_id, second, second, second)
+            device = self._devices[key] = _Device(key, stream_id, second, second, second)
+            device.priority_start = self._followed[branch.address].known_end
 
     def list_requests(self, second: int, tag_bits: int) -> Iterator[Request]:
         """Yield the grants and the acknowledgements that are due."""
@@ -140,6 +145,7 @@ class SecondDevices:
         try:
             if len(payload) == 1:
                 device.ready_second += self._block_length
+                device.priority_start = None
             elif grant.terms.kind == GrantKind.BRANCH:
                 return self._receive_message(device, grant, payload)
             elif isinstance(
@@ -165,6 +171,9 @@ class SecondDevices:
     def _create_grant(self, device: _Device, second: int, tag_bits: int) -> Grant:
         key, selector = device.branch_id, get_selector(device.stream_id)
         start, max_size = self._find_start(key), self._airtime.max_size
+        if device.priority_start is not None and start < device.priority_start:
+            next_start = self.series[key].find_next_unknown(device.priority_start)
+            start = next_start if next_start < second else start
         if device.needs_bounds or start >= second:
             terms = Terms(GrantKind.BOUNDS_REPORT, tag_bits)
             size = min((tag_bits + reports.MAX_BODY_BITS + 7) // 8, max_size)
@@ -191,6 +200,8 @@ class SecondDevices:
         interval_seconds = self._sensors[grant.address].interval_seconds
         if (symbols := self._decoder.decode_message(block, reception, interval_seconds)) is None:
             return []
+        if np.any(symbols != MISSING):
+            device.priority_start = None
         device.needs_bounds = symbols.item(-1) == OVERWRITTEN or bool(np.all(symbols == ABSENT))
         # A device that is current, or has stopped, is asked once per block length.
         if symbols.item(-1) == ABSENT or device.heard_second - grant.end < self._block_length:

@@ -4,19 +4,23 @@ import re
 from collections.abc import Iterable, Sequence
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
+from rokstad.codec.quantizer import ABSENT, MISSING
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.seconds import format_time
-from rokstad.protocol.streams import MIN_BRANCH_ID
+from rokstad.protocol.streams import MIN_BRANCH_ID, NO_PARENT
 from rokstad.series.register import get_installed_range
 from rokstad.series.view import BEFORE_SERIES, NO_SOURCE, SeriesView, Source, clip_sources
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, clip_ranges
+from rokstad.storage.store import Store
 
 # The name of the branch whose id is its address.
 _FIRST_NAME = "first"
+_READ_SECONDS = 86_400
 
 
 class BranchReport(msgspec.Struct, frozen=True, array_like=True):
@@ -25,6 +29,10 @@ class BranchReport(msgspec.Struct, frozen=True, array_like=True):
     stream_id: int
     first_sample: int
     excluded: list[Range]
+    # Its stored seconds from its last restart before the end of the series. None without a restart.
+    restarted: list[Range] | None = None
+    # The end of the downtime with which those begin; see `find_downtime_ends`.
+    downtime_end: int = MIN_SECOND
 
 
 class SourceReport(msgspec.Struct, frozen=True, array_like=True):
@@ -59,20 +67,28 @@ def parse_branch(name: str, address: int) -> int:
     return MIN_BRANCH_ID + int(name[1:], 16) * MAX_LINK_ADDRESSES + address
 
 
-def list_branch_reports(view: SeriesView, address: int) -> list[BranchReport]:
+def list_branch_reports(
+    view: SeriesView, address: int, series_end: int = MAX_SECOND
+) -> list[BranchReport]:
     """Return the branches of `address` that have readings, unless it has only one."""
     stored, sources, reports = view.stored, view.get_sources(address), []
     for key in view.list_branch_ids(address):
         if covered := stored.covered.get(key):
             selected = [(each.start, each.end) for each in sources if each.stream_id == key]
             first_sample = min(stored.series_starts.get(key, MAX_SECOND), covered[0][0])
-            reports.append(BranchReport(key, first_sample, subtract_ranges(covered, selected)))
+            report = BranchReport(key, first_sample, subtract_ranges(covered, selected))
+            streams = stored.branches[key].streams if key in stored.branches else ()
+            started = [each for each in streams if each.start <= series_end] or streams[:1]
+            if started and started[-1].parent_id != NO_PARENT:
+                start = min(started[-1].start, series_end)
+                report = replace(report, restarted=clip_ranges(covered, start, MAX_SECOND))
+            reports.append(report)
     return reports
 
 
 def report_sources(view: SeriesView, address: int) -> SourceReport | None:
     """Return what `include_branch` needs of `address`, or None if it has no other branch."""
-    if not (branches := list_branch_reports(view, address)):
+    if not view.list_branch_ids(address):
         return None
     stored, sources = view.stored, list(view.get_sources(address))
     covered, lost = (
@@ -84,6 +100,8 @@ def report_sources(view: SeriesView, address: int) -> SourceReport | None:
     known = (each[0][0] for each in (covered, lost) if each)
     first_sample = min(known, default=MAX_SECOND) if start is None else start
     uncovered = find_gaps(covered, first_sample, MAX_SECOND)
+    if not (branches := list_branch_reports(view, address, uncovered[-1][0] if uncovered else 0)):
+        return None
     return SourceReport(
         sources,
         branches,
@@ -92,6 +110,29 @@ def report_sources(view: SeriesView, address: int) -> SourceReport | None:
         start is not None,
         uncovered,
     )
+
+
+def find_downtime_ends(report: SourceReport, store: Store, link: str, now: int) -> SourceReport:
+    """Return `report` with the first reading of each restarted device, or else the link time `now`.
+
+    A device stores its downtime as seconds without a sample, but another one was sampling then.
+    """
+
+    def find_first_reading(key: int, ranges: list[Range]) -> int:
+        for low, high in ranges:
+            for start in range(low, high, _READ_SECONDS):
+                symbols = store.read_ranges(link, [(key, start, min(start + _READ_SECONDS, high))])
+                if (indices := np.flatnonzero((symbols != MISSING) & (symbols != ABSENT))).size:
+                    return start + int(indices[0])
+        return max([now, *(end for _, end in ranges[-1:])])
+
+    branches = [
+        each
+        if each.restarted is None
+        else replace(each, downtime_end=find_first_reading(each.stream_id, each.restarted))
+        for each in report.branches
+    ]
+    return replace(report, branches=branches)
 
 
 def include_branch(
@@ -108,7 +149,8 @@ def include_branch(
         raise InvalidInputError(f"{name} has no excluded readings")
     if end is None and key != report.sources[-1].stream_id:
         stored_end = report.uncovered[-1][0] if report.uncovered else MIN_SECOND
-        first = max(branch.first_sample, stored_end if start is None else start)
+        default_start = max(stored_end, branch.downtime_end)
+        first = max(branch.first_sample, default_start if start is None else start)
         if start is not None and start > max([stored_end, *(each[1] for each in branch.excluded)]):
             raise InvalidInputError(
                 f"start must not follow the stored readings of {name}, got {format_time(start)}"

@@ -27,6 +27,7 @@ from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import RokstadError, UnavailableError
 from rokstad.protocol.records import UNVERIFIED_RATES_KEY, StateRecord
 from rokstad.replication.coverage import list_sensor_ranges
+from rokstad.series.branch_inclusions import find_downtime_ends
 from rokstad.series.corrections import Inclusion, include_readings, report_installation
 from rokstad.series.register import get_installed_range
 from rokstad.series.seal_log import extend_seal_log
@@ -212,6 +213,10 @@ class RegisterRun:
         reports = self._report_chain(node.configuration, rng.choice(self._sensor_ids[:3]))
         if forked := [each for each in reports if each.sources]:
             report = rng.choice(forked)
+            link, index = report.sensor.link, reports.index(report)
+            store, now = self._choose_owner(link)[0].store, self._cluster.site.fields[link].second
+            sources = find_downtime_ends(report.sources, store, link, now)
+            reports[index] = replace(report, sources=sources)
             start, end = sorted(START_SECOND + rng.randrange(_FAULT_SECONDS) for _ in range(2))
             bounds = rng.choice((None, start)), rng.choice((None, None, end))
             key = rng.choice(report.sources.branches).stream_id

@@ -1,9 +1,11 @@
 """What the owners have stored of installations, for the commands that change the register."""
 
+import asyncio
 from collections.abc import Sequence
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.messages import GatherRequest
@@ -14,6 +16,8 @@ from rokstad.delivery.source import LinkSource
 from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.seconds import MIN_SECOND
+from rokstad.series.branch_inclusions import find_downtime_ends
 from rokstad.series.corrections import InstallationReport, report_installation
 
 
@@ -53,7 +57,17 @@ def register_report_handler(context: NodeContext, served_links: ServedLinks) -> 
             and request.checksums[link] == calls.compute_inventory_checksum(sensors, addresses)
         }
 
-    _INSTALLATIONS.register_handler(context.transport, answer_request)
+    async def answer_command(request: GatherRequest) -> dict[str, LinkInstallations]:
+        answers = await answer_request(request)
+        for link, answer in answers.items():
+            for address, report in answer.reports.items():
+                if report.sources:
+                    arguments = report.sources, context.store, link, answer.second or MIN_SECOND
+                    sources = await asyncio.to_thread(find_downtime_ends, *arguments)
+                    answer.reports[address] = replace(report, sources=sources)
+        return answers
+
+    _INSTALLATIONS.register_handler(context.transport, answer_command)
     _EXCLUSIONS.register_handler(context.transport, partial(answer_request, is_excluded_only=True))
 
 
