@@ -176,7 +176,10 @@ def test_a_jump_of_the_sensor_clock_writes_no_future_timestamp():
     link.sensor_offset_us += DAY * MICROSECONDS
     link.run_seconds(20)
     # The second of the jump is sampled twice, and keeps its first sample.
-    assert link.collect_states().count("ok") == len(link.samples) - 1
+    states = link.collect_states()
+    assert states.count("ok") + states.count("uncertain") == len(link.samples) - 1
+    # A shorter jump, which leaves no gap, may precede the samples before the next anchor.
+    assert states.count("uncertain") <= 2
 
 
 @pytest.mark.parametrize("seed", range(4))

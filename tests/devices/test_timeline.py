@@ -28,9 +28,9 @@ def test_faults_give_intervals_that_contain_true_time(seed):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_several_long_jumps_in_one_outage_misdate_no_sample(seed):
+def test_several_jumps_in_one_outage_misdate_and_drop_no_sample(seed):
     run_bad_day(machine := draw_machine(seed), has_single_jumps=False)
-    assert machine.check_samples().max() >= 0
+    assert (machine.check_samples() < 0).sum() <= 12
 
 
 def start_outage(**options):
@@ -90,12 +90,26 @@ def test_pause_in_an_outage_is_reported_for_that_outage_only(pause_seconds, expe
 
 
 @pytest.mark.parametrize("jump_seconds", [5, 100.4, DAY])
-def test_jump_that_fits_one_gap_keeps_all_samples_exact(jump_seconds):
+def test_jump_that_fits_one_gap_leaves_only_the_error_of_a_short_one(jump_seconds):
     machine = start_outage()
     machine.jump_clock(jump_seconds)
     machine.run_outage(10)
+    classes = machine.check_samples()
+    assert set(classes[20:40]) <= {-1, 1, 2} and {*classes[:20], *classes[42:]} == {0}
     # The second of the jump can have two samples.
-    assert np.delete(machine.check_samples(), 30).tolist() == [0] * 45
+    assert (classes < 0).sum() <= 1
+
+
+@pytest.mark.parametrize(
+    "jumps", [(1.04, 100), (100, 1.04), (40, 100), (100, 40), (5, 3000, 2000), (30,) * 100]
+)
+def test_jumps_in_one_outage_keep_every_sample_within_its_bound(jumps):
+    machine = start_outage()
+    for seconds in jumps:
+        machine.jump_clock(seconds)
+        machine.run_outage(50)
+    # Only the second of a jump can have two samples.
+    assert (machine.check_samples() < 0).sum() <= len(jumps)
 
 
 @pytest.mark.parametrize("fault", ["pause_machine", "jump_clock"])

@@ -164,7 +164,7 @@ def run_bad_day(machine, *, has_single_jumps=True):
             if fault == "pause":
                 machine.pause_machine(seconds)
             elif fault == "jump":
-                machine.jump_clock(seconds if has_single_jumps else seconds + 2)
+                machine.jump_clock(seconds)
                 fault = None if has_single_jumps else fault
             elif fault == "reboot":
                 machine.reboot_machine(seconds, rng.choice([0, -DAY, 7.3]))

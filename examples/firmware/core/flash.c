@@ -377,6 +377,23 @@ void stamp_samples_before(Flash *flash, int64_t end, int64_t shift_seconds, uint
     }
 }
 
+int64_t find_unstamped_burst(Flash *flash, int64_t end, int64_t gap_seconds, int64_t *start) {
+    int64_t burst_end = NO_SECOND;
+    if (flash->clock_id == LINK_CLOCK_ID) return burst_end;
+    for (uint32_t index = find_unstamped_index(flash); burst_end == NO_SECOND;) {
+        Run run = find_unstamped_run(flash, index, end);
+        if (!run.cell_count) break;
+        for (uint32_t offset = 0; offset < run.cell_count; offset++) {
+            if (burst_end != NO_SECOND && run.start + offset >= burst_end + gap_seconds) break;
+            if (read_cell(flash, run.first_index + offset) == MISSING) continue;
+            if (burst_end == NO_SECOND) *start = run.start + offset;
+            burst_end = run.start + offset + 1;
+        }
+        index = run.first_index + run.cell_count;
+    }
+    return burst_end;
+}
+
 void unstamp_samples(Flash *flash, uint64_t clock_id, int64_t start, int64_t shift_seconds) {
     Run run = get_open_run(flash);
     int64_t count = select_max(start + shift_seconds - run.start, 0);

@@ -66,6 +66,9 @@ void stamp_samples(Flash *flash, uint64_t clock_id, int64_t local_second, int64_
                    uint8_t time_error);
 /* Gives the unstamped samples before `end` their local second plus `shift_seconds`. */
 void stamp_samples_before(Flash *flash, int64_t end, int64_t shift_seconds, uint8_t time_error);
+/* The end of the first unstamped samples before `end`, up to `gap_seconds` without one. Sets
+ * `start` to their first second, and returns NO_SECOND if there is none. */
+int64_t find_unstamped_burst(Flash *flash, int64_t end, int64_t gap_seconds, int64_t *start);
 /* Moves the open run's samples from the second `start` of `clock_id` back to that clock. */
 void unstamp_samples(Flash *flash, uint64_t clock_id, int64_t start, int64_t shift_seconds);
 

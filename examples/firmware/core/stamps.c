@@ -6,7 +6,7 @@ static int list_earlier_spans(const ClockMark *mark, Offset residual, Span last,
     if (is_measured(mark)) {
         before = add_intervals(create_offset(0, mark->anchor.last.error_us), mark->input_offset);
     }
-    Span first = {mark->first_end, 0, before, mark->link_error_us, mark->verified_second};
+    Span first = {mark->first_end, 0, before, mark->link_error_us, mark->verified_second, false};
     int64_t elapsed_us = (last.end - mark->verified_second) * MICROSECONDS;
     int64_t drift_us = bound_drift(&mark->anchor, elapsed_us);
     int64_t error_us = select_max(first.error_us, last.error_us);
@@ -17,7 +17,7 @@ static int list_earlier_spans(const ClockMark *mark, Offset residual, Span last,
     Span middle = {last.end, select_min(round_seconds(get_midpoint(between)), last.shift_seconds),
                    between,
                    is_measured(mark) ? select_min(error_us, min_error_us) : error_us + MICROSECONDS,
-                   NO_MARK_SECOND};
+                   NO_MARK_SECOND, false};
     if (is_measured(mark) && compute_error(residual, 0) <= MICROSECONDS) {
         /* The second anchor confirms the prediction from the first. */
         if (compute_error(between, 0) <= MICROSECONDS) middle.shift_seconds = 0;
@@ -41,7 +41,9 @@ static int list_earlier_spans(const ClockMark *mark, Offset residual, Span last,
     spans[0] = spans[1] = middle;
     if (!has_jump) return 1;
     if (is_measured(mark) && gain_us <= gaps_us) {
-        int64_t other_us = select_min(mark->other_gap_seconds * MICROSECONDS, -residual.low_us);
+        /* A short jump leaves no gap, and can be on either side. */
+        int64_t other_us = (mark->other_gap_seconds + JUMP_MARGIN_SECONDS) * MICROSECONDS;
+        other_us = select_min(other_us, -residual.low_us);
         first.offset.low_us -= other_us;
         last.offset.high_us += other_us;
         spans[0] = first;
@@ -49,6 +51,7 @@ static int list_earlier_spans(const ClockMark *mark, Offset residual, Span last,
     }
     spans[0].end = mark->gap_start;
     spans[0].shift_seconds = select_min(last.shift_seconds + mark->gap_seconds, 0);
+    spans[0].has_jumps = spans[1].has_jumps = true;
     return 2;
 }
 
@@ -56,15 +59,15 @@ int list_spans(const ClockMark *mark, Offset residual, int64_t link_error_us, in
                int64_t end, Span *spans) {
     Offset after = add_intervals(residual, mark->input_offset);
     int64_t shift = round_seconds(get_midpoint(after));
-    Span last = {measured_end, shift, after, link_error_us, measured_end};
+    Span last = {measured_end, shift, after, link_error_us, measured_end, false};
     int count = 2;
     if (mark->verified_second == NO_MARK_SECOND) {
-        spans[0] = (Span){mark->last_start, shift, after, UNKNOWN_ERROR_US, NO_MARK_SECOND};
+        spans[0] = (Span){mark->last_start, shift, after, UNKNOWN_ERROR_US, NO_MARK_SECOND, false};
         spans[1] = last;
     } else {
         count = list_earlier_spans(mark, residual, last, spans);
     }
-    spans[count] = (Span){end, shift, after, link_error_us, NO_MARK_SECOND};
+    spans[count] = (Span){end, shift, after, link_error_us, NO_MARK_SECOND, false};
     return count + 1;
 }
 

@@ -26,6 +26,8 @@ typedef struct {
     int64_t end, shift_seconds;
     Offset offset;
     int64_t error_us, anchor_second;
+    /* Whether its gaps can be jumps, so that it has more seconds than have passed. */
+    bool has_jumps;
 } Span;
 
 /* Whether the anchor is a measurement of link time, and not the guess of a reboot. */

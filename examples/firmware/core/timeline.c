@@ -11,6 +11,8 @@
 #define MAX_UNSAVED_CHANGE_US 50000
 /* The bounds of the input's offsets grow by at least this, so that few samples rewrite the mark. */
 #define INPUT_RESOLUTION_US 10000
+/* Each gap that is closed costs a run record, so the least such gap doubles after this many. */
+#define BURSTS_PER_DOUBLING 32
 /* Stands for the offsets of no sample. */
 #define NO_INPUT ((Offset){-1, 1})
 
@@ -186,17 +188,42 @@ void add_sample(Timeline *timeline, const Offset *input_offset, const Measuremen
     save_mark(mark);
 }
 
+static void stamp_before(Timeline *timeline, int64_t end, int64_t shift_seconds, int time_error) {
+    if (time_error < 0) return;
+    desynchronize(timeline);
+    stamp_samples_before(timeline->flash, end, shift_seconds, (uint8_t)time_error);
+}
+
+/* Stamps without gaps the samples of `span` that its shift would move onto earlier ones. No
+ * sample gets a second from `link_end` on. */
+static void close_gaps(Timeline *timeline, const Span *span, int64_t link_end) {
+    Flash *flash = timeline->flash;
+    Span part = *span;
+    for (int index = 0; flash->first_second != NO_SECOND; index++) {
+        int64_t start = 0, gap_seconds = INT64_C(1) << index / BURSTS_PER_DOUBLING;
+        int64_t end = find_unstamped_burst(flash, span->end, gap_seconds, &start);
+        if (end == NO_SECOND) return;
+        part.shift_seconds = select_min(get_next_second(flash) - start, link_end - end);
+        if (part.shift_seconds <= span->shift_seconds) return;
+        int64_t time_error = select_max(classify_second(&timeline->mark, &part, start),
+                                        classify_second(&timeline->mark, &part, end - 1));
+        stamp_samples_before(flash, end, part.shift_seconds, (uint8_t)time_error);
+    }
+}
+
 static void stamp_unverified_samples(Timeline *timeline, const Span *spans, int span_count) {
     int64_t start = timeline->mark.verified_second, shift_seconds = 0;
     int time_error = -1;
     for (const Span *span = spans; span < spans + span_count; span++) {
+        if (span->has_jumps) {
+            stamp_before(timeline, start, shift_seconds, time_error);
+            const Span *newest = spans + span_count - 1;
+            close_gaps(timeline, span, newest[-1].end + newest->shift_seconds);
+        }
         for (; start < span->end; start = find_class_end(&timeline->mark, span, start)) {
             uint8_t next_error = classify_second(&timeline->mark, span, start);
             bool is_changed = next_error != time_error || span->shift_seconds != shift_seconds;
-            if (time_error >= 0 && is_changed) {
-                desynchronize(timeline);
-                stamp_samples_before(timeline->flash, start, shift_seconds, (uint8_t)time_error);
-            }
+            if (is_changed) stamp_before(timeline, start, shift_seconds, time_error);
             shift_seconds = span->shift_seconds;
             time_error = next_error;
         }

@@ -1,7 +1,6 @@
 """The timestamps and time errors of unverified samples, from the anchors before and after them."""
 
 from bisect import bisect_right
-from collections.abc import Iterator
 from typing import NamedTuple
 
 from rokstad.devices.clock_mark import NO_SECOND, ClockMark
@@ -13,18 +12,11 @@ from rokstad.protocol.link import MICROSECONDS
 JUMP_MARGIN_SECONDS = 2
 
 
-class Stamp(NamedTuple):
-    """The samples before the second `end` move by `shift_seconds`, and get `time_error`."""
-
-    end: int
-    shift_seconds: int
-    time_error: int
-
-
-class _Span(NamedTuple):
+class Span(NamedTuple):
     """True time minus the timeline is within `error_us` of `offset` before the second `end`.
 
-    Drift adds to that with the distance from `anchor_second`, if the span has only that anchor.
+    Its samples move by `shift_seconds`. Drift adds to their error with the distance from
+    `anchor_second`, if the span has only that anchor.
     """
 
     end: int
@@ -32,31 +24,21 @@ class _Span(NamedTuple):
     offset: Offset
     error_us: int
     anchor_second: int | None = None
+    # Whether its gaps can be jumps, so that it has more seconds than have passed.
+    has_jumps: bool = False
 
+    def classify_second(self, mark: ClockMark, second: int) -> int:
+        """Return the `time_error` of the sample of `second`."""
+        distance = 0 if self.anchor_second is None else second - self.anchor_second
+        error_us = self.offset.compute_error(self.shift_seconds * MICROSECONDS) + self.error_us
+        return classify_error(error_us + mark.anchor.bound_drift(distance * MICROSECONDS))
 
-def plan_stamps(
-    mark: ClockMark, residual: Offset, link_error_us: int, *, measured_end: int, end: int
-) -> Iterator[Stamp]:
-    """Yield the stamps of the samples before `end`, oldest first.
-
-    From `measured_end`, link time minus the timeline was within `residual`, and link time was
-    within `link_error_us` of true time.
-    """
-    # Without an earlier anchor, the samples can begin at any second.
-    start = mark.verified_second
-    for span in _list_spans(mark, residual, link_error_us, measured_end, end):
-        error_us = span.offset.compute_error(span.shift_seconds * MICROSECONDS) + span.error_us
-
-        def classify_second(second: int, span: _Span = span, error_us: int = error_us) -> int:
-            distance = 0 if span.anchor_second is None else second - span.anchor_second
-            return classify_error(error_us + mark.anchor.bound_drift(distance * MICROSECONDS))
-
-        while start < span.end:
-            time_error = classify_second(start)
-            start += bisect_right(
-                range(start, span.end), 0, key=lambda each: classify_second(each) != time_error
-            )
-            yield Stamp(start, span.shift_seconds, time_error)
+    def find_class_end(self, mark: ClockMark, start: int) -> int:
+        """Return the end of the seconds from `start` that have its class."""
+        time_error, seconds = self.classify_second(mark, start), range(start, self.end)
+        return start + bisect_right(
+            seconds, 0, key=lambda each: self.classify_second(mark, each) != time_error
+        )
 
 
 def round_seconds(time_us: int) -> int:
@@ -64,20 +46,25 @@ def round_seconds(time_us: int) -> int:
     return (time_us + MICROSECONDS // 2) // MICROSECONDS
 
 
-def _list_spans(
+def list_spans(
     mark: ClockMark, residual: Offset, link_error_us: int, measured_end: int, end: int
-) -> list[_Span]:
+) -> list[Span]:
+    """Return the spans of the samples before `end`, oldest first.
+
+    From `measured_end`, link time minus the timeline was within `residual`, and link time was
+    within `link_error_us` of true time.
+    """
     after = residual.add_interval(mark.input_offset)
     shift = round_seconds(after.midpoint_us)
-    newest = _Span(end, shift, after, link_error_us)
-    last = _Span(measured_end, shift, after, link_error_us, measured_end)
+    newest = Span(end, shift, after, link_error_us)
+    last = Span(measured_end, shift, after, link_error_us, measured_end)
     if mark.verified_second == NO_SECOND:
-        return [_Span(mark.last_start, shift, after, UNKNOWN_ERROR_US), last, newest]
+        return [Span(mark.last_start, shift, after, UNKNOWN_ERROR_US), last, newest]
 
     before = mark.first_offset
     if mark.is_measured:
         before = create_offset(0, mark.anchor.error_us).add_interval(mark.input_offset)
-    first = _Span(mark.first_end, 0, before, mark.link_error_us, mark.verified_second)
+    first = Span(mark.first_end, 0, before, mark.link_error_us, mark.verified_second)
     # A pause, a jump, a step of link time or a change of the drift can be anywhere between the
     # anchors. So can the downtime of a reboot, which the timeline omits.
     between = before.compute_hull(after)
@@ -87,7 +74,7 @@ def _list_spans(
     error_us = (
         min(error_us, min_error_us + drift_us) if mark.is_measured else error_us + MICROSECONDS
     )
-    middle = _Span(measured_end, min(round_seconds(between.midpoint_us), shift), between, error_us)
+    middle = Span(measured_end, min(round_seconds(between.midpoint_us), shift), between, error_us)
     if mark.is_measured and residual.compute_error(0) <= MICROSECONDS:
         # The second anchor confirms the prediction from the first.
         is_exact = between.compute_error(0) <= MICROSECONDS
@@ -103,10 +90,12 @@ def _list_spans(
             return [middle, newest]
         return [first, middle._replace(end=mark.last_start), last, newest]
     if mark.is_measured and gain_us <= gaps_us:
-        other_us = min(mark.other_gap_seconds * MICROSECONDS, -residual.low_us)
+        # A short jump leaves no gap, and can be on either side.
+        other_us = (mark.other_gap_seconds + JUMP_MARGIN_SECONDS) * MICROSECONDS
+        other_us = min(other_us, -residual.low_us)
         first = first._replace(offset=before.add_interval(Offset(-other_us, 0)))
         last = last._replace(offset=after.add_interval(Offset(0, other_us)))
-        return [first._replace(end=mark.gap_start, shift_seconds=gap_shift), last, newest]
-    if not mark.is_measured:
-        middle = middle._replace(error_us=middle.error_us + gaps_us)
-    return [middle._replace(end=mark.gap_start, shift_seconds=gap_shift), middle, newest]
+    else:
+        first = last = middle._replace(error_us=middle.error_us + gaps_us * (not mark.is_measured))
+    first = first._replace(end=mark.gap_start, shift_seconds=gap_shift, has_jumps=True)
+    return [first, last._replace(has_jumps=True), newest]

@@ -5,6 +5,7 @@ A sample is *verified* once a later measurement of link time has bounded its err
 host must transmit nothing, so that no second changes after it was on air.
 """
 
+from itertools import count
 from typing import NamedTuple
 
 from rokstad.devices.clock_mark import (
@@ -14,7 +15,7 @@ from rokstad.devices.clock_mark import (
     read_clock_mark,
     write_clock_mark,
 )
-from rokstad.devices.stamps import JUMP_MARGIN_SECONDS, Stamp, plan_stamps, round_seconds
+from rokstad.devices.stamps import JUMP_MARGIN_SECONDS, Span, list_spans, round_seconds
 from rokstad.errors import RokstadError
 from rokstad.gateway.anchors import compute_max_drift, create_anchor
 from rokstad.gateway.clock_messages import SensorTime
@@ -35,6 +36,8 @@ _MAX_SAVED_AGE_SECONDS = 60
 _MAX_UNSAVED_CHANGE_US = 50_000
 # The bounds of the input's offsets grow by at least this, so that few samples rewrite the mark.
 _INPUT_RESOLUTION_US = 10_000
+# Each gap that is closed costs a run record, so the least such gap doubles after this many.
+_BURSTS_PER_DOUBLING = 32
 
 
 class Measurement(NamedTuple):
@@ -214,20 +217,45 @@ class Timeline:
         )
 
     def _stamp_samples(self, residual: Offset, measurement: Measurement, measured_end: int) -> None:
-        stamps: list[Stamp] = []
-        for stamp in plan_stamps(
-            self._mark, residual, measurement.error_us, measured_end=measured_end, end=self.second
-        ):
-            if stamps and stamps[-1][1:] == stamp[1:]:
-                stamps.pop()
-            stamps.append(stamp)
-        if self.is_synchronized and stamps == [Stamp(self.second, 0, self.time_error)]:
-            return
-        self._desynchronize()
-        for end, shift_seconds, time_error in stamps[:-1]:
+        flash, mark = self._flash, self._mark
+        # The shift and the class of the samples before `start` that have yet to be stamped.
+        start, pending = mark.verified_second, (0, -1)
+        spans = list_spans(mark, residual, measurement.error_us, measured_end, self.second)
+        for span in spans:
+            if span.has_jumps:
+                self._stamp_before(start, *pending)
+                self._close_gaps(span, measured_end + spans[-1].shift_seconds)
+            while start < span.end:
+                if (stamp := (span.shift_seconds, span.classify_second(mark, start))) != pending:
+                    self._stamp_before(start, *pending)
+                start, pending = span.find_class_end(mark, start), stamp
+        if not (self.is_synchronized and pending == (0, self.time_error)):
+            self._desynchronize()
+            flash.stamp_samples(self.flash_clock_id, 0, *pending)
+
+    def _stamp_before(self, end: int, shift_seconds: int, time_error: int) -> None:
+        if time_error >= 0:
+            self._desynchronize()
             self._flash.stamp_samples_before(end, shift_seconds, time_error)
-        _, shift_seconds, time_error = stamps[-1]
-        self._flash.stamp_samples(self.flash_clock_id, 0, shift_seconds, time_error)
+
+    def _close_gaps(self, span: Span, link_end: int) -> None:
+        """Stamp without gaps the samples of `span` that its shift would move onto earlier ones.
+
+        No sample gets a second from `link_end` on.
+        """
+        flash = self._flash
+        for index in count():
+            burst = flash.find_unstamped_burst(span.end, 1 << index // _BURSTS_PER_DOUBLING)
+            if not (burst and flash.bounds):
+                return
+            shift_seconds = min(flash.bounds.next_second - burst.start, link_end - burst.stop)
+            if shift_seconds <= span.shift_seconds:
+                return
+            part = span._replace(shift_seconds=shift_seconds)
+            time_error = max(
+                part.classify_second(self._mark, each) for each in (burst[0], burst[-1])
+            )
+            flash.stamp_samples_before(burst.stop, shift_seconds, time_error)
 
     def _adopt_measurement(self, measurement: Measurement, link_second: int) -> None:
         mark, saved, local_us = self._mark, self._saved, measurement.sent_us

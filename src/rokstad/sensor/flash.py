@@ -259,6 +259,17 @@ class Flash:
                 self._run_journal.append_record(_RUN_RECORD.pack(*stamped))
                 self._commit_stamped_run(stamped)
 
+    def find_unstamped_burst(self, end: int, gap_seconds: int) -> range:
+        """Return the first unstamped samples before `end`, up to `gap_seconds` without one."""
+        for run, _ in self._list_unstamped_runs(end):
+            symbols = self._ring.read_symbols(run.first_index, run.end_index)
+            if (seconds := run.start + np.flatnonzero(symbols != MISSING)).size:
+                last = np.argmax(
+                    np.diff(seconds, append=seconds[-1] + gap_seconds + 1) > gap_seconds
+                )
+                return range(seconds.item(0), seconds.item(last) + 1)
+        return range(0)
+
     def unstamp_samples(self, clock_id: int, start: int, shift_seconds: int) -> None:
         """Move the open run's samples from the second `start` of `clock_id` back to that clock.
 
