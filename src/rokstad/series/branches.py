@@ -6,6 +6,7 @@ a branch. The decision must be on a majority before a record that depends on it 
 """
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from itertools import count, pairwise
 from operator import attrgetter
@@ -55,19 +56,20 @@ class BranchRecorder:
         """
         pending, branches = LinkSummary(), []
         merge_records(pending, self._list_pending_records() if devices else ())
+        known: dict[int, dict[int, Branch]] = defaultdict(dict)
+        for table in (self._view.stored.branches, pending.branches) if devices else ():
+            for key, each in table.items():
+                known[get_address(key)][key] = each
         for streams, end in devices:
-            branches.append(branch := self._place_device(streams, end, pending))
-            pending.branches[branch.stream_id] = branch
+            own = known[streams[-1].address]
+            branches.append(branch := self._place_device(streams, end, own.copy(), pending))
+            own[branch.stream_id] = branch
         return branches
 
-    def _place_device(self, streams: Sequence[Stream], end: int, pending: LinkSummary) -> Branch:
+    def _place_device(
+        self, streams: Sequence[Stream], end: int, known: dict[int, Branch], pending: LinkSummary
+    ) -> Branch:
         view, address = self._view, streams[-1].address
-        known = {
-            key: each
-            for table in (view.stored.branches, pending.branches)
-            for key, each in table.items()
-            if get_address(key) == address
-        }
         followed_id = view.get_followed_id(address)
         if followed_id not in known and (
             view.has_records(followed_id) or (self.knows_first_branches and not known)
