@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from rokstad.alarms.health import MAX_CHECK_INTERVAL_SECONDS
-from rokstad.alarms.rules import DEFAULT_RULES
+from rokstad.alarms.rules import DEFAULT_RULES, DeadLinkRule
 from tests.support.alarm_owner import run_owners
 from tests.support.alarms import NOW, MonitorHarness
 from tests.support.delivery import create_block
@@ -203,3 +203,21 @@ def test_sparse_checks_raise_the_timeouts_on_time(last_second):
         for alarm in harness.get_open_alarms():
             raise_seconds.setdefault(alarm.trigger.condition, second - last_second)
     assert raise_seconds == {"no_data": 601, "dead_link": 700 + 181}
+
+
+def test_sparse_checks_escalate_a_dead_link_on_time():
+    rules = [
+        DeadLinkRule(name="first", dam="dam", severity="advisory", timeout_seconds=200),
+        DeadLinkRule(name="second", dam="other", severity="critical", timeout_seconds=213),
+    ]
+    harness, raise_seconds = MonitorHarness([], 2), {}
+    harness.sensors[1] = msgspec.structs.replace(harness.sensors[1], dam="other")
+    harness.set_rules(rules)
+    harness.add_blocks([create_block(address, 0, [1.0]) for address in range(2)])
+    for second in range(1, 300):
+        if second % MAX_CHECK_INTERVAL_SECONDS and second < harness.monitor.get_timeout_second():
+            continue
+        harness.monitor.check_timeouts(second, now=NOW)
+        for alarm in harness.get_open_alarms():
+            raise_seconds.setdefault(alarm.trigger.severity, second)
+    assert raise_seconds == {"advisory": 202, "critical": 215}

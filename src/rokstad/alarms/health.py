@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from rokstad.alarms.model import BUILT_IN_RULE, LINK_ADDRESS, Alarm, Trigger
 from rokstad.alarms.rule_updates import RuleUpdate
+from rokstad.alarms.rules import SEVERITY_RANKS
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.triggers import list_triggers, select_triggers
 from rokstad.arrays import FloatArray
@@ -166,8 +167,12 @@ class HealthEvaluator:
     def get_timeout_second(self) -> float:
         """Return a link time before which `check_timeouts` has no silence to count or to raise."""
         newest_end, second = self._progress.newest_end, math.inf
-        if self._table.is_active(LINK_ADDRESS, "dead_link"):
-            return second
+        if alarm := self._table.find_active_alarm(LINK_ADDRESS, "dead_link"):
+            rank = SEVERITY_RANKS[alarm.trigger.severity]
+            severer = (
+                each for each in self._dead_link_triggers if SEVERITY_RANKS[each.severity] > rank
+            )
+            return alarm.last_raise.second + min(map(_get_timeout, severer), default=second)
         if self._dead_link_triggers:
             timeout = min(map(_get_timeout, self._dead_link_triggers))
             second = -math.inf if newest_end is None else newest_end + self._get_grace(timeout)
