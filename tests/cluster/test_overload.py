@@ -293,6 +293,25 @@ def test_overloaded_worker_plans_no_late_beacon():
         workers.byte_seconds = 0.0
 
 
+def test_return_of_two_replicas_keeps_the_read_quorum_and_costs_one_claim():
+    with run_cluster(link_count=10, sensor_count=2, sample_count=60) as cluster:
+        cluster.clients.is_enabled = False
+        cluster.coordinator.owners = dict.fromkeys(cluster.links, "A")
+        cluster.run_for(5)
+        cluster.kill_nodes("DE")
+        cluster.run_for(20)
+        counts = count_messages(cluster, "B")
+        for name in "ABC":
+            cluster.nodes[name].read_delay_seconds = 0.2
+        cluster.start_nodes("DE")
+        for _ in range(300):
+            cluster.run_for(0.05)
+            assert all(cluster.get_owned_link(link).has_read_quorum for link in cluster.links)
+        assert is_healthy(cluster) and counts[messages.Claim] == len(cluster.links)
+        writers = [cluster.nodes["A"].get_owner(link).writer for link in cluster.links]
+        assert all(each.is_reconciled("D") and each.is_reconciled("E") for each in writers)
+
+
 def test_replicas_that_return_together_rarely_ask_each_other():
     with run_cluster(link_count=10, sensor_count=2, sample_count=40) as cluster:
         cluster.clients.is_enabled = False

@@ -128,6 +128,8 @@ class DataPlane:
         known_links = self._placements if was_recovered else configuration.placements
         runtime.configuration_freshness = freshness
         runtime.nodes, runtime.abandoned_nodes = configuration.nodes, configuration.abandoned_nodes
+        replica_sets = configuration.placements.values()
+        runtime.link_count = sum(runtime.name in each.nodes for each in replica_sets)
         previous_configs = self._link_configs if configuration is self._configuration else {}
         self._configuration, self._placements = configuration, configuration.placements
         self._link_configs = {}

@@ -114,7 +114,7 @@ class Owner:
         round_number = self.writer.round_number
         self.writer.receive_vote(node, vote)
         if self.writer.round_number != round_number:
-            self._reconciler.request_reports()
+            self._reconciler.begin_round()
         if type(vote) is messages.ClaimVote:
             self._reconciler.receive_vote(node, vote)
         if self._barriers:

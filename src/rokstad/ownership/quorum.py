@@ -17,6 +17,7 @@ from rokstad.ownership.runtime import ShardContext
 from rokstad.protocol.records import Record
 from rokstad.replication import messages
 from rokstad.replication.timers import BATCH_DELAY_SECONDS, RetryTimer
+from rokstad.replication.tokens import has_same_records
 from rokstad.storage.batches import PackedRecord, pack_records, unpack_records
 
 _HEARTBEAT_INTERVAL_SECONDS = 1.2
@@ -33,7 +34,7 @@ class _Peer:
     token: int | None
     contact_time: float
     is_recovered: bool = False
-    # Whether all that the peer reported, with this token and after recovering, is durable.
+    # Whether all that the peer reported, with these records and after recovering, is durable.
     is_reconciled: bool = False
     heartbeat_sequence: int = 0
 
@@ -142,8 +143,11 @@ class QuorumWriter:
 
     def mark_reconciled(self, node: str, token: int) -> None:
         """Record that everything in a recovered replica's report is durable."""
-        if self._peers[node].token == token:
+        if has_same_records(self._peers[node].token, token):
             self._peers[node].is_reconciled = True
+
+    def is_reconciled(self, node: str) -> bool:
+        return self._peers[node].is_reconciled
 
     def has_read_quorum(self, heartbeat_sequence: int = 0, *, needs_newcomer: bool = False) -> bool:
         """Return whether a reachable, reconciled quorum has answered this or a later heartbeat.
@@ -169,7 +173,9 @@ class QuorumWriter:
         """Count a vote of this epoch. It may start a new round."""
         peer = self._peers[node]
         if vote.token != peer.token:
-            peer = self._peers[node] = _Peer(vote.token, self._clock.now)
+            if not has_same_records(peer.token, vote.token):
+                peer = self._peers[node] = _Peer(vote.token, self._clock.now)
+            peer.token = vote.token
             self._start_round()
         peer.contact_time, peer.is_recovered = self._clock.now, vote.is_recovered
         if isinstance(vote, messages.WriteVote):

@@ -49,6 +49,8 @@ from rokstad.storage.summary import (
 
 # Not empty from an epoch in which all disks were empty, until a majority has recovered.
 _NEW_LINK_KEY = "series/new-link/1"
+# A steady owner waits this long for recovering replicas, before it requests the reports of a round.
+_MAX_POSTPONEMENT_SECONDS = 90.0
 
 
 @dataclass
@@ -83,6 +85,8 @@ class Reconciler:
         self._claim_timer = RetryTimer(context.runtime.clock, 0.5, 2.0)
         self._reports: dict[str, Report] = {}
         self._needs_merge = self._is_merging = False
+        # While the reports of the current round have not been requested, when that is due at last.
+        self._postponement_end: float | None = None
         # The digests of the reported periods and tables of which `_durable` has everything.
         self._durable_digests: set[int] = set()
         # The blocks and chunks that a reachable replica holds, but no quorum yet.
@@ -112,10 +116,20 @@ class Reconciler:
         is_idle = not (self._needs_merge or self._is_merging)
         return is_idle and all(node in self._reports for node in nodes)
 
+    def begin_round(self) -> None:
+        """Discard the reports of earlier rounds, and request new ones unless they can wait.
+
+        The return of two replicas begins up to eight rounds, on every link at once.
+        """
+        if not self._is_steady():
+            self.request_reports()
+        elif self._postponement_end is None:
+            self._postponement_end = self._context.runtime.clock.now + _MAX_POSTPONEMENT_SECONDS
+        self._reports, self._needs_merge = {}, True
+
     def request_reports(self) -> None:
         """Discard the reports of earlier rounds, and claim the epoch from every replica."""
-        self._reports = {}
-        self._needs_merge = True
+        self._reports, self._needs_merge, self._postponement_end = {}, True, None
         self._claim_timer.restart_interval()
         self._requester.request_reports(list(self._context.replica_set.nodes))
 
@@ -129,10 +143,18 @@ class Reconciler:
 
     def advance_time(self, reachable: dict[str, bool]) -> None:
         """`reachable` tells whether each replica that has voted recently had recovered."""
+        if self._postponement_end is not None:
+            has_recovery_ended = all(reachable.values()) and not all(
+                map(self._writer.is_reconciled, reachable)
+            )
+            is_overdue = self._context.runtime.clock.now >= self._postponement_end
+            if has_recovery_ended or is_overdue or not self._is_steady():
+                self.request_reports()
+            return
         for node in self._reports.keys() - reachable.keys():
             del self._reports[node]
             self._needs_merge = True
-        if self._needs_merge:
+        if self._needs_merge and not (len(self._reports) < len(reachable) and self._is_steady()):
             self._start_merge()
         outdated = [
             node
@@ -145,6 +167,16 @@ class Reconciler:
         ]
         if (idle := self._requester.list_idle_nodes(outdated)) and self._claim_timer.poll_expiry():
             self._requester.request_reports(idle)
+
+    def _is_steady(self) -> bool:
+        """Return whether no reader, writer or change of the replica set waits for a report."""
+        return (
+            self.has_complete_metadata
+            and self._writer.has_read_quorum()
+            and self._publisher.owned.blocked_since is None
+            and not (self._repairing.covered or self._repairing.chunks)
+            and not self._context.replica_set.is_changing
+        )
 
     def _start_merge(self) -> None:
         if self._is_merging or not self._context.replica_set.is_quorum(self._reports):

@@ -24,6 +24,8 @@ from rokstad.replication.transfers import TransferScheduler
 
 # The interval of the periodic merges after a start or a missed write.
 _MIN_ANTI_ENTROPY_SECONDS = 8.0
+# It is at least this long for each link of the node, since all of them start together.
+_ANTI_ENTROPY_SECONDS_PER_LINK = 0.2
 # The interval doubles up to this while no write is missed.
 _MAX_ANTI_ENTROPY_SECONDS = 600.0
 # A recovery waits for a node outside the replica set until it has been silent for this long.
@@ -213,7 +215,8 @@ class Repairer:
             self._scheduled_peers.add(peer)
 
     def _schedule_anti_entropy(self, interval_seconds: float) -> None:
-        self._anti_entropy_seconds = interval_seconds
+        min_seconds = _ANTI_ENTROPY_SECONDS_PER_LINK * self._context.runtime.link_count
+        interval_seconds = self._anti_entropy_seconds = max(interval_seconds, min_seconds)
         deadline = self._clock.now + interval_seconds * self._context.runtime.rng.uniform(0.5, 1.0)
         self._anti_entropy_time = min(self._anti_entropy_time, deadline)
 

@@ -13,6 +13,7 @@ from rokstad.replication.promise import Promise
 from rokstad.replication.repair import Repairer
 from rokstad.replication.runtime import LinkContext
 from rokstad.replication.timers import BATCH_DELAY_SECONDS
+from rokstad.replication.tokens import create_token
 from rokstad.replication.transfers import TransferScheduler
 
 _OWNER_TIMEOUT_SECONDS = 2.5
@@ -94,7 +95,7 @@ class Replica:
             # The peer may have lost a write for which it voted. This summary cannot restore a
             # write that arrives later, so that write's votes must not be counted together.
             self._peer_incarnations[peer] = request.incarnation
-            self._renew_token()
+            self._token += 1
             if not self.is_recovered:
                 self.repairer.start_merges(peer)
         answer_summary_request(self._context, peer, request, self)
@@ -172,4 +173,4 @@ class Replica:
             self._context.send_message(owner, vote)
 
     def _renew_token(self) -> None:
-        self._token = self._context.runtime.rng.getrandbits(63)
+        self._token = create_token(self._context.runtime.rng)

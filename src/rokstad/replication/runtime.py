@@ -35,6 +35,8 @@ class Runtime:
     configuration_freshness: Freshness = Freshness.UNCHECKED
     nodes: Mapping[str, NodeInfo] = field(default_factory=dict)
     abandoned_nodes: frozenset[str] = frozenset()
+    # The number of links whose replica sets have this node.
+    link_count: int = 0
     clock: Clock = field(default_factory=Clock)
     disk: DiskQueue = field(default_factory=DiskQueue)
     outbox: Outbox = field(default_factory=Outbox)

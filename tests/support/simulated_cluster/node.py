@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -20,7 +21,7 @@ from rokstad.replication.disk import DiskOperation, FileOperation, WriteOperatio
 from rokstad.replication.timers import Clock
 from rokstad.storage.batches import unpack_records
 from rokstad.storage.coverage import subtract_coverage
-from rokstad.storage.errors import DiskFullError
+from rokstad.storage.errors import DamagedDataError, DiskFullError
 from rokstad.storage.store import Store
 from rokstad.storage.summary import list_metadata_records
 from tests.support.simulated_cluster.configuration_driver import ConfigurationDriver
@@ -238,7 +239,12 @@ class SimulatedNode(Process):
         current = store.get_summary(link)
         covered = list_sensor_ranges(subtract_coverage(current.covered, previous.covered))
         lost = list_sensor_ranges(subtract_coverage(current.lost, previous.lost))
-        records = [*store.read_blocks(link, covered), *(LostRange(*each) for each in lost)]
+        blocks = None
+        while blocks is None:
+            # The read also opens the hour's older segments, whose injected damage it then detects.
+            with suppress(DamagedDataError):
+                blocks = store.read_blocks(link, covered)
+        records = [*blocks, *(LostRange(*each) for each in lost)]
         self._history.events.append(Sync(link, self.name, records))
 
     def _check_errors(self, operation: DiskOperation) -> None:
