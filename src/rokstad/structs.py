@@ -64,10 +64,10 @@ def separate_kernel(function: _Function) -> _Function:
 def compiled_struct(cls: _Class) -> _Class:
     """Store the fields that the body of `cls` annotates in a C struct, which kernels can take.
 
-    A field is a `bool`, a 64-bit `int`, a `float`, a contiguous array, a struct or a list of
-    structs. Scalars start at zero. The others must be assigned before a kernel reads them, and only
-    Python may assign them. A list must not be changed in place. Other attributes, and those that
-    have a default value, are Python's.
+    A field is a `bool`, a 64-bit `int`, a `float`, an `int | None`, a contiguous array, a struct or
+    a list of structs. The first three start at zero. The others must be assigned before they are
+    read, and only Python may assign them. A list must not be changed in place. Other attributes,
+    and those that have a default value, are Python's.
     """
     namespace = {name: each for name, each in vars(cls).items() if name != "__weakref__"}
     namespace.pop("__dict__", None)
@@ -89,7 +89,9 @@ def compiled_struct(cls: _Class) -> _Class:
             continue
         field_type, c_name, c_type = _get_type(annotation), name, _C_TYPES.get(annotation)
         if c_type is None:
-            word_count = _ARRAY_WORDS + 2 * field_type.ndim if hasattr(field_type, "ndim") else 1
+            word_count = 1 + isinstance(field_type, types.Optional)
+            if isinstance(field_type, types.Array):
+                word_count = _ARRAY_WORDS + 2 * field_type.ndim
             c_name, c_type = f"{name} words", ctypes.c_int64 * word_count
             namespace[name] = _Reference(name, field_type)
         c_fields.append((c_name, c_type))
@@ -193,7 +195,7 @@ def _restore_struct(instance: Any, state: dict[str, object]) -> None:
 
 
 class _Reference:
-    """A field that holds an array, a struct or a list of structs, and keeps it alive.
+    """A field that holds a Python object, and its representation for kernels.
 
     It has no `__get__`, so Python reads the instance's dictionary directly.
     """
@@ -211,6 +213,8 @@ class _Reference:
             words = _list_words(value)
         elif isinstance(self._type, StructType):
             words = (self._get_address(self._type, value),)
+        elif isinstance(self._type, types.Optional):
+            words = value or 0, value is not None
         else:
             addresses = np.array([self._get_address(self._type.dtype, each) for each in value], int)
             vars(instance)[f"{self._name} addresses"], words = addresses, _list_words(addresses)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from rokstad.collector.routine import RoutinePath
-from rokstad.collector.scheduler import Scheduler
+from rokstad.collector.standing_grants import StandingLayout
 from rokstad.formats.scenario import RadioSettings, SensorReboot
 from rokstad.protocol.link import Packet
 from tests.support.link import LINK, LinkRun, create_values
@@ -37,7 +37,7 @@ def test_both_paths_send_the_same_beacons_and_store_the_same_blocks(case, monkey
     actual = collect_link(CASES[case])
     assert sum(map(bool, records)) > len(actual.blocks) / 4
     assert None in records
-    monkeypatch.setattr(Scheduler, "_is_routine", lambda *_: False)
+    monkeypatch.setattr(StandingLayout, "find_routine_cell", lambda *_: (0, 0))
     expected = collect_link(CASES[case])
     assert (actual.beacons, actual.blocks) == (expected.beacons, expected.blocks)
     assert actual.collector.get_status() == expected.collector.get_status()

@@ -6,10 +6,10 @@ before the address is listed again. Renewals with the old value first confirm al
 anew. One that misses them all reports its stream, and gets an admission of its own.
 """
 
-from collections.abc import Sequence
-
+from rokstad.arrays import allocation_free_kernel, shared_function
+from rokstad.collector.coverage import UNBOUNDED
 from rokstad.collector.frames import FrameBuilder
-from rokstad.collector.sensor_table import SensorRow
+from rokstad.collector.sensor_table import SensorRow, SensorTable
 from rokstad.protocol.beacon import Acknowledgement, Admission, BranchAcknowledgement
 from rokstad.protocol.grants import CLAIM_BYTES, Grant, GrantKind, Terms
 from rokstad.protocol.ranges import Range, add_range
@@ -27,6 +27,31 @@ _UNSETTLED_SECONDS = 120
 _CLAIM = Grant(0, Terms(GrantKind.CLAIM), CLAIM_BYTES)
 
 
+@shared_function
+def _may_list(row: SensorRow) -> bool:
+    """Omit a device that has just reported, since it would report again."""
+    return not (row.needs_admission or row.is_identifying)
+
+
+@allocation_free_kernel
+def _find_common_end(table: SensorTable) -> int:
+    """Return the least durable end, or -UNBOUNDED unless all sensors may be listed."""
+    end = UNBOUNDED
+    for row in table.rows:
+        end = min(end, row.series.durable_end if _may_list(row) else -UNBOUNDED)
+    return end
+
+
+@allocation_free_kernel
+def _count_waiting(table: SensorTable) -> tuple[int, int]:
+    """Return how many sensors have stopped sampling, and how many wait for an admission."""
+    stopped_count = unadmitted_count = 0
+    for row in table.rows:
+        stopped_count += row.sampled_until is not None
+        unadmitted_count += row.needs_admission and row.rate.stream_id != 0 and row.is_reachable
+    return stopped_count, unadmitted_count
+
+
 class Acknowledger:
     """Chooses what each acknowledgement covers.
 
@@ -34,8 +59,9 @@ class Acknowledger:
     serves the sensor that has waited longest, and with it all that are about as far or further.
     """
 
-    def __init__(self, rows: Sequence[SensorRow], block_length: int, second: int) -> None:
-        self._rows, self._tolerance = rows, 2 * block_length
+    def __init__(self, table: SensorTable, block_length: int, second: int) -> None:
+        self._table, self._tolerance = table, 2 * block_length
+        self._rows = rows = table.rows
         # Whether beacons carry only renewals and provisional admissions, as at an edge.
         self.is_provisional = False
         self.is_claim_due = True
@@ -103,7 +129,7 @@ class Acknowledger:
             item = self._create_acknowledgement(second - 1, max_ranges)
             if item is None or self.is_provisional or builder.add_announcement(item):
                 # A sensor that has stopped sampling may be waiting for it.
-                has_stopped = {row.sampled_until for row in self._rows} != {None}
+                has_stopped = _count_waiting(self._table)[0] > 0
                 self._due_second = second + self._period // (1 + 3 * has_stopped)
         if self.is_claim_due and self._may_grant_claim():
             self.is_claim_due = not builder.add_grant(_CLAIM)
@@ -112,9 +138,7 @@ class Acknowledger:
         """Each device that waits for a renewal or an admission would answer."""
         if self._renewal_count or not (self._settled or self._round >= _CLAIM_PERIOD):
             return False
-        return not any(
-            row.needs_admission and row.rate.stream_id and row.is_reachable for row in self._rows
-        )
+        return not _count_waiting(self._table)[1]
 
     def _acknowledge_unsettled(self, builder: FrameBuilder) -> None:
         """Name the stream that has waited longest, since it may restart before `_since` rises."""
@@ -145,12 +169,7 @@ class Acknowledger:
             self._repeat_renewals()
 
     def _select_listed_rows(self) -> list[SensorRow]:
-        """Omit a device that has just reported, since it would report again."""
-        return [
-            row
-            for row in self._rows
-            if row.address in self._settled and not (row.needs_admission or row.is_identifying)
-        ]
+        return [row for row in self._rows if row.address in self._settled and _may_list(row)]
 
     def _add_renewal(self, builder: FrameBuilder, max_ranges: int) -> None:
         ranges: list[Range] = []
@@ -164,6 +183,10 @@ class Acknowledger:
 
     def _create_acknowledgement(self, second: int, max_ranges: int) -> Acknowledgement | None:
         """Return the next acknowledgement, or None if nothing is durable."""
+        count, until = len(self._rows), min(_find_common_end(self._table), second)
+        if len(self._settled) == count and second - until <= self._tolerance:
+            self._served_rounds = [self._round] * count
+            return Acknowledgement(until, ((0, count),), self._since or None)
         ends = {
             row.address: min(end, second)
             for row in self._select_listed_rows()
@@ -171,10 +194,6 @@ class Acknowledger:
         }
         if not ends:
             return None
-        count, until = len(self._rows), min(ends.values())
-        if len(ends) == count and second - until <= self._tolerance:
-            self._served_rounds = [self._round] * count
-            return Acknowledgement(until, ((0, count),), self._since or None)
         advancing = [address for address, end in ends.items() if end != self._served_ends[address]]
         # Every fourth round repeats for sensors that have stopped, in case they missed it.
         candidates = advancing if advancing and self._round % 4 else ends

@@ -83,6 +83,11 @@ class CostLearner:
             kind.settled_share += (is_settled - kind.settled_share) / 4
         return activity
 
+    def estimate_message_size(self, address: int) -> float:
+        """Return the bytes after the tag that one block of the sensor would take as a message."""
+        costs = self._costs[address]
+        return costs.estimate_body_bits(costs.kind.block_length) / 8
+
     def _learn_body(
         self, address: int, samples: IntArray, body_size: int, activity: int, retry_count: int
     ) -> None:

@@ -20,9 +20,12 @@ from rokstad.protocol.records import (
     Record,
     SeriesStart,
 )
+from rokstad.structs import compiled_struct, interpreted_method
 
 # Stands for the missing end of an installation.
 UNBOUNDED = 1 << 62
+_NO_RANGE = -UNBOUNDED, -UNBOUNDED
+_NO_RANGES: list[Range] = []
 
 
 @allocation_free_kernel
@@ -44,19 +47,39 @@ def _count_seconds(ranges: Sequence[Range]) -> int:
     return sum(end - start for start, end in ranges)
 
 
+def _extend_last_range(ranges: list[Range], end: int) -> list[Range]:
+    if ranges and ranges[-1][1] != end:
+        ranges[-1] = ranges[-1][0], end
+    return ranges
+
+
+@compiled_struct
 class Series:
     """One sensor's coverage. Lost ranges count as covered, since nothing more can be requested.
 
     `start` is the first unexpired second of the branch. An acknowledgement is
     cumulative, so every second from there on is collected, also before `valid_from`.
-    `prefix_end` is the end of the known seconds that follow `installed_start` without a gap, or
-    None without either.
+    Kernels extend the last known and the last durable range, and the lists follow when read.
     """
 
-    __slots__ = (
-        "_horizon", "_known_count", "durable", "is_start_durable", "known", "newest", "prefix_end",
-        "start", "valid_from", "valid_until",
-    )  # fmt: skip
+    start: int | None
+    valid_from: int
+    valid_until: int
+    # The end of the known seconds that follow `installed_start` without a gap, and that of the
+    # durable or expired prefix of the series. Each is -UNBOUNDED without such seconds.
+    prefix_end: int
+    durable_end: int
+    _horizon: int
+    _known_count: int
+    # The last known range, and the end of the last durable one.
+    _last_start: int
+    _last_end: int
+    _last_durable_end: int
+
+    _known: list[Range] = _NO_RANGES
+    _durable: list[Range] = _NO_RANGES
+    _is_start_durable: bool = False
+    newest: NewestReading | None = None
 
     def __init__(
         self, sensor: SensorInfo, summary: LinkSummary, repairing: Sequence[Range]
@@ -67,23 +90,28 @@ class Series:
             self.valid_until = -UNBOUNDED
         self._horizon = -UNBOUNDED
         self.start = summary.series_starts.get(sensor.address)
-        self.is_start_durable = self.start is not None
+        self._is_start_durable = self.start is not None
         self.newest = summary.newest.get(sensor.address)
-        self.durable: list[Range] = list(summary.covered.get(sensor.address, ()))
+        self._durable = list(summary.covered.get(sensor.address, ()))
         for lost_range in summary.lost.get(sensor.address, ()):
-            add_range(self.durable, *lost_range)
-        self.known = list(self.durable)
+            add_range(self._durable, *lost_range)
+        self._known = list(self._durable)
         for repairing_range in repairing:
-            add_range(self.known, *repairing_range)
-        self._known_count = _count_seconds(self.known)
-        self.prefix_end: int | None
-        self._update_prefix_end()
+            add_range(self._known, *repairing_range)
+        self._known_count = _count_seconds(self._known)
+        self._last_start, self._last_end = self._known[-1] if self._known else _NO_RANGE
+        self._last_durable_end = self._durable[-1][1] if self._durable else -UNBOUNDED
+        self._update_ends()
+
+    @property
+    def known(self) -> list[Range]:
+        """The seconds that are decoded or lost, or that repair will supply."""
+        return _extend_last_range(self._known, self._last_end)
 
     @property
     def known_end(self) -> int:
         """The second after the newest known one, or after the newest reading."""
-        end = self.known[-1][1] if self.known else -UNBOUNDED
-        return max(end, self.newest.end) if self.newest else end
+        return max(self._last_end, self.newest.end) if self.newest else self._last_end
 
     @property
     def installed_start(self) -> int:
@@ -95,7 +123,7 @@ class Series:
         self._horizon = horizon
         if self.start is not None and self.start < horizon:
             self.start = horizon
-            self._update_prefix_end()
+        self._update_ends()
 
     def find_unknown(self, start: int, end: int) -> list[Range]:
         """Return the parts of `[start, end)` that are to be collected and not yet known."""
@@ -105,22 +133,32 @@ class Series:
 
     def find_next_unknown(self, second: int) -> int:
         """Return the first such second from `second` on, or UNBOUNDED."""
-        known, second = self.known, second if second > self._horizon else self._horizon
-        if (index := bisect_right(known, (second, UNBOUNDED))) and second < known[index - 1][1]:
-            second = known[index - 1][1]
+        if second < self._horizon:
+            second = self._horizon
+        if second < self._last_start:
+            known = self._known
+            if (index := bisect_right(known, (second, UNBOUNDED))) and second < known[index - 1][1]:
+                second = known[index - 1][1]
+        elif second < self._last_end:
+            second = self._last_end
         return second if second < self.valid_until else UNBOUNDED
 
     def is_durable(self, second: int) -> bool:
         """Return whether `second` is on a majority of replicas, or will never be stored."""
         is_collected = self._horizon <= second < self.valid_until
-        return not (is_collected and find_gaps(self.durable, second, second + 1))
+        return not (is_collected and find_gaps(self._list_durable(), second, second + 1))
 
     def count_outstanding(self, end: int) -> int:
         """Return the number of unknown seconds of the series before `end`."""
-        start, known = self.start, self.known
-        if start is None or (known and known[0][0] <= start and end <= known[0][1]):
+        start = self.start
+        if start is None or (self._last_start <= start and end <= self._last_end):
             return 0
-        end = min(end, self.valid_until)
+        # Adding zero turns Numba's optional into an integer.
+        return self._count_gaps(start + 0, min(end, self.valid_until))
+
+    @interpreted_method
+    def _count_gaps(self, start: int, end: int) -> int:
+        known = self.known
         # A backlog has many gaps, so the few outside it are subtracted from all unknown seconds.
         outside = find_gaps(known, -UNBOUNDED, start) + find_gaps(known, max(start, end), UNBOUNDED)
         return 2 * UNBOUNDED - self._known_count - _count_seconds(outside)
@@ -131,9 +169,9 @@ class Series:
         first_second = max(first_second, self._horizon)
         if self.start is None or first_second < self.start:
             self.start = min(first_second, self.known[0][0]) if self.known else first_second
-            self.start, self.is_start_durable = max(self.start, self._horizon), False
+            self.start, self._is_start_durable = max(self.start, self._horizon), False
             records.append(SeriesStart(address, self.start))
-            self._update_prefix_end()
+            self._update_ends()
         lost = self._claim_unknown(self.start, oldest_second)
         return records + [LostRange(address, *each) for each in lost]
 
@@ -159,13 +197,12 @@ class Series:
     def can_append(self, start: int, end: int) -> bool:
         """Return whether `[start, end)` is to be collected, and all before it is known."""
         is_collected = self.valid_from <= start >= self._horizon and end <= self.valid_until
-        return is_collected and self.prefix_end == start == self.known[-1][1]
+        return is_collected and self.prefix_end == start == self._last_end
 
     def append_range(self, end: int) -> None:
         """Mark the seconds before `end` as known, where `can_append` has allowed that."""
-        start, previous_end = self.known[-1]
-        self.known[-1], self.prefix_end = (start, end), end
-        self._known_count += end - previous_end
+        self._known_count += end - self._last_end
+        self._last_end = self.prefix_end = end
 
     def record_newest(self, reading: NewestReading, limits: Limits) -> list[Record]:
         """Return the records for `reading`. One that crosses `limits` is also a block."""
@@ -183,24 +220,32 @@ class Series:
 
     def confirm_range(self, start: int, end: int) -> None:
         """Note that `[start, end)` is on a majority of replicas."""
-        add_range(self.durable, start, end)
-        if not (self.known and self.known[-1][0] <= start and end <= self.known[-1][1]):
-            self._add_known(start, end)
+        is_known = self._last_start <= start <= end <= min(self._last_end, self.valid_until)
+        if is_known and start == self.durable_end == self._last_durable_end:
+            self.durable_end = self._last_durable_end = end
+        else:
+            self._add_durable(start, end)
 
     def confirm_start(self, start: int) -> None:
         """Note that the series start `start` is on a majority of replicas."""
         if self.start is None or start <= self.start:
-            self.start, self.is_start_durable = max(start, self._horizon), True
-            self._update_prefix_end()
+            self.start, self._is_start_durable = max(start, self._horizon), True
+            self._update_ends()
 
     def get_durable_end(self) -> int | None:
-        """Return the end of the durable or expired prefix of the series, or None if it is empty."""
-        if (first := self.start) is None or not self.is_start_durable:
-            return None
-        for start, end in self.durable:
-            if start <= first < end and first < self.valid_until:
-                return end if end < self.valid_until else self.valid_until
-        return first if self._horizon == first < self.valid_until else None
+        """Return `durable_end`, or None without a durable or expired prefix."""
+        return self.durable_end if self.durable_end > -UNBOUNDED else None
+
+    def _list_durable(self) -> list[Range]:
+        return _extend_last_range(self._durable, self._last_durable_end)
+
+    @interpreted_method
+    def _add_durable(self, start: int, end: int) -> None:
+        if start < end:
+            add_range(self._list_durable(), start, end)
+            self._last_durable_end = self._durable[-1][1]
+            self._add_known(start, end)
+            self._update_durable_end()
 
     def _claim_unknown(self, start: int, end: int) -> list[Range]:
         """Mark `[start, end)` as known, and return the parts that were not, cut at `valid_from`."""
@@ -211,18 +256,32 @@ class Series:
         return self._add_known(start, end)
 
     def _add_known(self, start: int, end: int) -> list[Range]:
-        gaps = find_gaps(self.known, start, end)
+        gaps = find_gaps(known := self.known, start, end)
         for low, high in gaps:
-            add_range(self.known, low, high)
+            add_range(known, low, high)
             self._known_count += high - low
         if gaps:
+            self._last_start, self._last_end = known[-1]
             self._update_prefix_end()
         return gaps
 
+    def _update_ends(self) -> None:
+        self._update_prefix_end()
+        self._update_durable_end()
+
     def _update_prefix_end(self) -> None:
-        self.prefix_end = None
-        if self.start is not None and self.known:
+        self.prefix_end = -UNBOUNDED
+        if self.start is not None and self._known:
             self.prefix_end = min(self.find_next_unknown(self.installed_start), self.known_end)
+
+    def _update_durable_end(self) -> None:
+        first, self.durable_end = self.start, -UNBOUNDED
+        if first is not None and self._is_start_durable and first < self.valid_until:
+            index = bisect_right(durable := self._list_durable(), (first, UNBOUNDED))
+            if index and first < durable[index - 1][1]:
+                self.durable_end = min(durable[index - 1][1], self.valid_until)
+            elif first == self._horizon:
+                self.durable_end = first
 
 
 def load_series(

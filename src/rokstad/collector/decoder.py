@@ -18,7 +18,7 @@ from rokstad.prediction.group import Group
 from rokstad.prediction.sensor_model import compute_entropies
 from rokstad.protocol import uplink
 from rokstad.protocol.bodies import decode_body
-from rokstad.protocol.rates import Mode, Rate
+from rokstad.protocol.rates import pack_rate
 
 # A search's node limit grows with the block up to this length.
 _MAX_BUDGETED_SYMBOLS = 200
@@ -47,7 +47,7 @@ class Decoder(msgspec.Struct):
         self.counters["refused_short_tags"] += 1
         return False
 
-    def check_tag(self, mode: Mode, tag_bits: int, expected: int, actual: int) -> bool:
+    def check_tag(self, mode: int, tag_bits: int, expected: int, actual: int) -> bool:
         """Return whether the tags are equal. The caller has asked `can_test`."""
         is_match = expected == actual
         self.risk.record_test(mode, tag_bits, is_match=is_match)
@@ -99,16 +99,17 @@ class Decoder(msgspec.Struct):
         return result
 
     def verify_symbols(
-        self, identity: uplink.Identity, start: int, symbols: IntArray, rate: Rate, tag: int,
-        trailer: uplink.Trailer | None = None,
+        self, identity: uplink.Identity, start: int, symbols: IntArray, packed_rate: bytes,
+        mode: int, tag_bits: int, tag: int, trailer: uplink.Trailer | None = None,
     ) -> bool:  # fmt: skip
         """Return whether `symbols` match `tag`. The caller has asked `can_test`."""
-        assert rate.coding is not None
-        expected = uplink.compute_block_tag(identity, start, symbols, rate, trailer)
-        return self.check_tag(rate.coding.mode, rate.coding.tag_bits, expected, tag)
+        expected = uplink.compute_packed_tag(
+            identity, start, symbols, packed_rate, tag_bits, trailer
+        )
+        return self.check_tag(mode, tag_bits, expected, tag)
 
     def _verify_reception(self, block: BlockId, reception: Reception, symbols: IntArray) -> bool:
         return self.verify_symbols(
-            reception.identity, block.start, symbols, reception.rate, reception.tag,
-            reception.trailer,
+            reception.identity, block.start, symbols, pack_rate(reception.rate),
+            reception.coding.mode, reception.coding.tag_bits, reception.tag, reception.trailer,
         )  # fmt: skip

@@ -65,10 +65,6 @@ class DeviceTracker:
                 self._release_start(branch)
                 self._find_former_streams(branch)
 
-    def is_held(self, address: int) -> bool:
-        """Return whether the owner is deciding which stream supplies the seconds of `address`."""
-        return self._rows[address].awaits_branch
-
     def admit_event(self, address: int, event: ReceiverEvent) -> bool:
         """Return whether a verified `event` may be recorded now. Otherwise it is kept."""
         stream_id = self._rows[address].rate.stream_id

@@ -22,7 +22,6 @@ from rokstad.collector.envelopes import STATE_KEY as ENVELOPES_KEY
 from rokstad.collector.envelopes import EnvelopePlanner
 from rokstad.collector.events import Refusal
 from rokstad.collector.identity import Suspicions
-from rokstad.collector.load import HEADER_BYTES
 from rokstad.collector.rate_control import RateController
 from rokstad.collector.rate_table import RateState, RateTable
 from rokstad.collector.receiver import Receiver
@@ -253,6 +252,9 @@ class LinkCollector:
     def confirm_records(self, records: Sequence[Record]) -> None:
         """Note that `records` are synced on a majority, so that they may be acted on."""
         for record in records:
+            if type(record) is Block and record.stream_id < len(self._series):
+                self._sensors.confirm_range(record.stream_id, record.start, record.end)
+                continue
             match record:
                 case Block() | LostRange() if series := self._find_series(record.stream_id):
                     series.confirm_range(record.start, record.end)
@@ -279,29 +281,11 @@ class LinkCollector:
 
     def get_status(self) -> LinkStatus:
         """Return the link's health. The backlog counts readings older than `max_age`."""
-        backlog = available_backlog = sample_rate = 0.0
-        due_before = self.second - self._config.max_age
-        header_size = HEADER_BYTES + self._config.budget.packet_overhead_bytes
-        size = message_size = 0.0
-        for row, interval in zip(
-            self._sensors.rows, self._statistics.intervals.tolist(), strict=True
-        ):
-            end = due_before if row.sampled_until is None else min(due_before, row.sampled_until)
-            count = row.series.count_outstanding(end)
-            backlog += count / interval
-            if row.is_reachable:
-                available_backlog += count / interval
-                sample_rate += (end == due_before < row.series.valid_until) / interval
-            if row.is_reachable and row.block_count > 1:
-                size += header_size + row.body_size
-                message_size += header_size + self.rate_controller.estimate_message_size(
-                    row.address
-                )
-        return dataclasses.replace(
-            self._statistics.get_status(self.second, int(backlog), available_backlog, sample_rate),
-            saving=1 - size / message_size if message_size else None,
-            spare_sensors=self.scheduler.count_spare_sensors(),
+        status = self._statistics.get_status(
+            self._sensors, self.rate_controller.learner, self.second
         )
+        count = len(self._series) - bisect_right(self._installation_ends, self.second)
+        return dataclasses.replace(status, spare_sensors=self.scheduler.count_spare_sensors(count))
 
     def get_sensor_statuses(self) -> list[SensorStatus]:
         """Return each sensor's state, by address."""
@@ -373,7 +357,6 @@ class LinkCollector:
                 slot.is_routine
                 and len(payloads := matched.get(slot.starts_us[0], [])) == 1
                 and slot.address not in self._sensors.changed
-                and not self._devices.is_held(slot.address)
                 and (record := self._routine.receive_block(slot, payloads[0]))
             ):
                 self._records.append(record)

@@ -2,20 +2,22 @@
 
 import math
 from collections.abc import Sequence
+from itertools import chain
 from statistics import median_high
 
 from msgspec.structs import astuple
 
+from rokstad.arrays import IntMatrix, allocation_free_kernel
 from rokstad.codec.quantizer import ABSENT, OVERWRITTEN
 from rokstad.collector import events, tuning
-from rokstad.collector.cost_history import create_costs
+from rokstad.collector.cost_history import SensorCosts, create_costs
 from rokstad.collector.cost_learning import CostLearner
-from rokstad.collector.coverage import Series, has_markers
+from rokstad.collector.coverage import UNBOUNDED, Series, has_markers
 from rokstad.collector.events import BlockId
 from rokstad.collector.grants import FrameContext, GrantPlanner
 from rokstad.collector.prices import Prices
 from rokstad.collector.rate_review import Choice, RateReviewer
-from rokstad.collector.rate_table import RateState, RateTable
+from rokstad.collector.rate_table import RateEntry, RateState, RateTable, load_coding
 from rokstad.collector.risk import RiskBudget
 from rokstad.collector.side_information import SideInformation
 from rokstad.collector.standing_grants import StandingLayout
@@ -26,6 +28,7 @@ from rokstad.protocol.rates import NO_LIMITS, Limits, Mode, StandingGrant
 from rokstad.protocol.records import RateRecord
 from rokstad.protocol.reports import RateReport
 from rokstad.protocol.schedule import BlockGrid
+from rokstad.structs import compiled_struct, interpreted_method
 
 # After this many standing grants without a verified block, the sensor's rate is in doubt.
 _MAX_UNVERIFIED_SLOTS = 4
@@ -37,15 +40,27 @@ _MIN_LIMITS_BYTES = 28
 _MIN_STANDING_PRICE = 0.01
 
 
+@compiled_struct
 class RateController:
     """It keeps each sensor's rate at what is desired. It only reads `series`."""
 
+    # The lists are by address.
+    _entries: list[RateEntry]
+    _series: list[Series]
+    _costs: list[SensorCosts]
+    _codings: IntMatrix
+    _side_information: SideInformation
+    _reviewer: RateReviewer
+    _block_length: int
+
     def __init__(
         self, config: LinkConfig, table: RateTable, layout: StandingLayout,
-        series: Sequence[Series], side_information: SideInformation, risk: RiskBudget, second: int,
+        series: list[Series], side_information: SideInformation, risk: RiskBudget, second: int,
     ) -> None:  # fmt: skip
         self.table, self._series, self._side_information = table, series, side_information
         self._grid, self._layout, self._first_second = BlockGrid.from_config(config), layout, second
+        self._entries, self._codings = table.entries, table.codings
+        self._block_length = self._grid.block_length
         self._costs = create_costs(config.sensors, self._grid.block_length)
         self._kinds = {
             each.kind.bias_group: each.kind for each in self._costs if each.kind.bias_group
@@ -122,22 +137,28 @@ class RateController:
         price = min(max(usual_load**tuning.STANDING_PRICE_EXPONENT, _MIN_STANDING_PRICE), 1.0)
         if self._layout.has_alerts and second % length == 0:
             self._reserve_alert_cells()
-        for address in self._grid.get_addresses(end):
-            entry = self.table.entries[address]
+        self._review_sensors(self._grid.rotation.get_address(end, 0), end, price, is_congested)
+
+    @allocation_free_kernel
+    def _review_sensors(self, first: int, end: int, price: float, is_congested: bool) -> None:
+        """Review the sensors from address `first` on whose blocks end at `end`."""
+        length = self._block_length
+        for address in range(first, len(self._entries), length):
+            entry, costs = self._entries[address], self._costs[address]
             is_installed = end - length < self._series[address].valid_until
-            entry.is_doubted |= entry.state is RateState.UNKNOWN
+            entry.is_doubted |= entry.is_unknown
             if not entry.can_change:
                 continue
-            if not is_installed and entry.active.coding:
-                self._propose_rate(address, (None, None))
-            elif is_installed and self._costs[address].decoded_count:
+            if not is_installed and load_coding(self._codings, address).tag_bits:
+                self._withdraw_grant(address)
+            elif is_installed and costs.decoded_count:
                 # A rate that needs no forecast can be chosen however far behind the sensor is.
-                is_current = self._costs[address].decoded_end >= end - 2 * length
-                is_useful = is_current and not is_congested
+                is_useful = costs.decoded_end >= end - 2 * length and not is_congested
                 is_useful = is_useful or not self._side_information.has_model(address)
                 if is_useful and self._reviewer.is_review_due(address):
-                    self._review_rate(BlockId(end, address, end - length), price)
-            self._update_setup(address)
+                    self._review_rate(address, end, price)
+            if not entry.is_set_up:
+                self._update_setup(address)
 
     def list_biases(self) -> list[Bias]:
         """Return the biases that have moved far from what the sensors were told."""
@@ -152,10 +173,6 @@ class RateController:
         for item in items:
             if isinstance(item, Bias):
                 self._kinds[item.group].announced_bias = item.bit_count
-
-    def estimate_message_size(self, address: int) -> float:
-        """Return the bytes after the tag that one block of the sensor would take as a message."""
-        return self._costs[address].estimate_body_bits(self._grid.block_length) / 8
 
     def allows_long_blocks(self, address: int) -> bool:
         """Long blocks would delay the complete seconds from which a young model learns."""
@@ -208,11 +225,16 @@ class RateController:
     def _propose_rate(self, address: int, choice: Choice) -> None:
         self._records.append(self.table.propose_rate(address, *choice, self.get_limits(address)))
 
+    @interpreted_method
+    def _withdraw_grant(self, address: int) -> None:
+        self._propose_rate(address, (None, None))
+
     def _reserve_alert_cells(self) -> None:
         rates = (rate for entry in self.table.entries for rate in (entry.active, entry.pending))
-        limits = {rate.limits for rate in rates if rate}.union(self._limits or ())
-        self._layout.has_alerts = limits != {NO_LIMITS}
+        limits = chain(self._limits or (), (rate.limits for rate in rates if rate))
+        self._layout.has_alerts = any(each != NO_LIMITS for each in limits)
 
+    @interpreted_method
     def _update_setup(self, address: int) -> None:
         """Propose a change that does not wait until it pays: of an unknown rate, or for alerts."""
         entry = self.table.entries[address]
@@ -220,6 +242,7 @@ class RateController:
         # A report confirms a pending change sooner than the next block, so that limits can follow.
         if entry.pending and entry.state is not RateState.REPLICATING:
             entry.is_doubted |= entry.pending.limits != self.get_limits(address)
+        entry.is_set_up = entry.can_change
         if not entry.can_change:
             return
         if grant and self._layout.is_obstructing(grant):
@@ -229,17 +252,18 @@ class RateController:
         if is_outdated or entry.has_unknown_grant:
             self._propose_rate(address, (active.coding if grant else None, grant))
 
-    def _review_rate(self, block: BlockId, airtime_price: float) -> None:
-        rate = self.table.entries[block.address].active
-        group, index = self._side_information.find_group(block)
+    @interpreted_method
+    def _review_rate(self, address: int, end: int, airtime_price: float) -> None:
+        rate, start = self._entries[address].active, end - self._block_length
+        group, index = self._side_information.find_group(BlockId(end, address, start))
         # Grants follow a young model's falling code lengths more cheaply.
         if rate.coding is None and group and group.row_count < tuning.MIN_RATE_ROWS:
             return
         entropies = None
-        if group and not self._costs[block.address].has_raw_symbols:
-            entropies = group.forecast_entropies(index, block.start, block.end, is_typical=True)
-        if choice := self._reviewer.review_rate(block.address, rate, entropies, airtime_price):
-            self._propose_rate(block.address, choice)
+        if group and not self._costs[address].has_raw_symbols:
+            entropies = group.forecast_entropies(index, start, end, is_typical=True)
+        if choice := self._reviewer.review_rate(address, rate, entropies, airtime_price):
+            self._propose_rate(address, choice)
 
     def _learn_block(self, event: events.BlockDecoded) -> None:
         block, fit, transfer, samples = event.block, event.fit, event.transfer, event.symbols
@@ -276,7 +300,7 @@ def _find_stalled_starts(series: Sequence[Series], block_length: int) -> dict[in
 
     They have if the sensor has a later block, or most sensors are ahead by more than a long block.
     """
-    ends = {key: each.prefix_end for key, each in enumerate(series) if each.prefix_end is not None}
+    ends = {key: each.prefix_end for key, each in enumerate(series) if each.prefix_end > -UNBOUNDED}
     if not ends:
         return {}
     threshold = median_high(ends.values()) - tuning.FRONTIER_BLOCKS * block_length

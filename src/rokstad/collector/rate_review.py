@@ -21,7 +21,7 @@ from rokstad.collector.sizing import (
     get_profile_shares,
 )
 from rokstad.collector.standing_grants import StandingLayout
-from rokstad.protocol.rates import Coding, CodingFields, Mode, Rate, StandingGrant
+from rokstad.protocol.rates import Coding, CodingFields, GrantFields, Mode, Rate, StandingGrant
 from rokstad.protocol.uplink import count_syndrome_bits
 from rokstad.structs import compiled_struct
 
@@ -58,14 +58,6 @@ Choice = tuple[Coding | None, StandingGrant | None]
 
 _SELF_CONTAINED, _SYNDROME = Mode.SELF_CONTAINED.value, Mode.SYNDROME.value
 _NO_ENTROPIES = np.empty(0)
-
-
-class _Grant(NamedTuple):
-    """The fields of a `StandingGrant`, which are all zero for none."""
-
-    start_ms: int
-    size: int
-    bias_group: int
 
 
 class _CostModel(NamedTuple):
@@ -133,7 +125,6 @@ class RateReviewer:
             self._reviews[address].trusted_blocks -= 1
             self._reviews[address].skipped_blocks -= _BLOCKS_PER_FAILURE
 
-    @allocation_free_kernel
     def is_review_due(self, address: int) -> bool:
         """Count a block, and return whether its rate is worth a review's CPU."""
         review, costs = self._reviews[address], self._costs[address]
@@ -173,7 +164,7 @@ class RateReviewer:
     ) -> tuple[bool, tuple[int, ...], tuple[int, ...]]:  # fmt: skip
         """Return whether to change the rate, and the fields of the best coding and grant."""
         costs, review = self._costs[address], self._reviews[address]
-        current, current_grant = load_coding(self._codings, address), _Grant(*grant_fields)
+        current, current_grant = load_coding(self._codings, address), GrantFields(*grant_fields)
         cost_model = _CostModel(math.nan, 0.0)
         if len(entropies):
             cost_model = self._create_cost_model(costs, entropies)
@@ -217,7 +208,7 @@ class RateReviewer:
         return Demand(bit_count - tuning.TOLERATED_CUT_BITS, spread)
 
     def _estimate_grant_cost(
-        self, use: Demand, tag_bits: int, grant: _Grant, airtime_price: float
+        self, use: Demand, tag_bits: int, grant: GrantFields, airtime_price: float
     ) -> float:
         """Return the bits per block that unused airtime and overflows cost, or single grants."""
         if not grant.size:
@@ -228,10 +219,10 @@ class RateReviewer:
         return airtime_price * unused_bits + use.estimate_retry_cost(bit_count, retry_bits)
 
     def _find_best_grant(
-        self, address: int, use: Demand, tag_bits: int, current: _Grant, airtime_price: float
-    ) -> tuple[_Grant, float]:
+        self, address: int, use: Demand, tag_bits: int, current: GrantFields, airtime_price: float
+    ) -> tuple[GrantFields, float]:
         """Return the cheapest of no grant, the `current` one and a free cell, and its cost."""
-        best, retry_bits = _Grant(0, 0, 0), _OVERFLOW_RETRY_SHARE * self._prices.retry_bits
+        best, retry_bits = GrantFields(0, 0, 0), _OVERFLOW_RETRY_SHARE * self._prices.retry_bits
         best_cost = self._estimate_grant_cost(use, tag_bits, best, airtime_price)
         is_kept = current.size >= get_packet_size(0.0, tag_bits)
         cost = self._estimate_grant_cost(use, tag_bits, current, airtime_price)
@@ -241,7 +232,7 @@ class RateReviewer:
         layout, min_size = self._layout, get_packet_size(use.median_bits, tag_bits)
         max_size = min(size, self._prices.max_standing_size)
         start_ms, cell_size = layout.find_cell(address, max_size, min_size)
-        grant = _Grant(start_ms, cell_size, self._costs[address].kind.bias_group)
+        grant = GrantFields(start_ms, cell_size, self._costs[address].kind.bias_group)
         if not cell_size or (is_kept and grant == current):
             return best, best_cost
         cost = self._estimate_grant_cost(use, tag_bits, grant, airtime_price)

@@ -17,7 +17,6 @@ After a restore or another loss of records, each one is until it has a newer rec
 
 import enum
 from collections.abc import Callable
-from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import astuple, replace
@@ -34,10 +33,12 @@ from rokstad.protocol.rates import (
     Rate,
     RateVersion,
     StandingGrant,
+    pack_rate,
 )
 from rokstad.protocol.records import LinkSummary, RateRecord, Revision
 from rokstad.protocol.streams import StreamHeader
 from rokstad.protocol.uplink import get_version_bit
+from rokstad.structs import compiled_struct
 
 
 class RateState(enum.Enum):
@@ -50,12 +51,24 @@ class RateState(enum.Enum):
     INHERITED = enum.auto()
 
 
-@dataclass(slots=True)
+@compiled_struct
 class RateEntry:
     """One sensor's row. `stream_id` and `header` are of its series' newest stream, if any."""
 
-    state: RateState
-    stream_id: int = 0
+    stream_id: int
+    # Whether `state` is STABLE, and whether it is UNKNOWN.
+    is_stable: bool
+    is_unknown: bool
+    # Whether the sensor is to report its rate.
+    is_doubted: bool
+    # The standing grants since the last one whose block verified.
+    unverified_count: int
+    # Whether the collector may propose no rate, as at an edge.
+    is_frozen: bool
+    # Whether `active` has been found to suit the alarms' limits and cells since the last change.
+    is_set_up: bool
+
+    state: RateState = RateState.UNKNOWN
     # See `RateRecord`. The stream is admitted once it equals `durable_stream_id`.
     stream_second: int = 0
     durable_stream_id: int = 0
@@ -66,16 +79,13 @@ class RateEntry:
     next_counter: int = 0
     # The command of `pending`, if this owner has proposed it.
     proposal: RateCommand | None = None
-    # Whether the sensor is to report its rate.
-    is_doubted: bool = False
-    # The standing grants since the last one whose block verified.
-    unverified_count: int = 0
     # The highest version that has been active, with any device.
     highest_version: RateVersion = INITIAL_RATE.version
     # The `highest_version` that is on a majority. Unlike `active`, it never reverts.
     durable_version: RateVersion | None = None
-    # Whether the collector may propose no rate, as at an edge.
-    is_frozen: bool = False
+
+    def __init__(self, state: RateState) -> None:
+        self.state = state
 
     @property
     def command(self) -> RateCommand | None:
@@ -83,10 +93,14 @@ class RateEntry:
         return self.proposal if self.state is RateState.COMMANDED else None
 
     @property
-    def can_change(self) -> bool:
+    def is_certain(self) -> bool:
         """Whether the sensor has one known device, whose rate is certain."""
-        is_certain = self.state is RateState.STABLE and not self.is_doubted
-        return is_certain and self.stream_id != 0 and not self.is_frozen
+        return self.is_stable and not self.is_doubted and self.stream_id != 0
+
+    @property
+    def can_change(self) -> bool:
+        """Whether a rate may be proposed."""
+        return self.is_certain and not self.is_frozen
 
     @property
     def has_unknown_grant(self) -> bool:
@@ -117,6 +131,7 @@ class RateTable:
     For kernels, `cells` [address, rate, (start_ms, size)] repeats the standing grants of the active
     and the pending rate, with zeros for none, and `has_unknown_cells` that property of each entry.
     `codings` [address, field] has the active rate's `CodingFields`, and then its version bit.
+    `packed_rates` has the active rates as tags cover them.
     """
 
     def __init__(
@@ -134,6 +149,7 @@ class RateTable:
         self.entries = [RateEntry(state) for _ in range(sensor_count)]
         self.cells = np.zeros((sensor_count, 2, 2), np.int64)
         self.codings = np.zeros((sensor_count, len(CodingFields._fields) + 1), np.int64)
+        self.packed_rates = [b""] * sensor_count
         # The addresses whose next block may have no standing grant.
         self.polled_addresses: set[int] = set()
         self.has_unknown_cells = np.zeros(sensor_count, np.bool_)
@@ -228,6 +244,9 @@ class RateTable:
 
     def _update_cells(self, address: int) -> None:
         entry = self.entries[address]
+        entry.is_stable = entry.state is RateState.STABLE
+        entry.is_unknown, entry.is_set_up = entry.state is RateState.UNKNOWN, False
+        self.packed_rates[address] = pack_rate(entry.active)
         self.has_unknown_cells[address] = entry.has_unknown_cell
         self.codings[address, :-1] = astuple(entry.active.coding) if entry.active.coding else 0
         self.codings[address, -1] = get_version_bit(entry.active.version)

@@ -83,6 +83,7 @@ class RoutinePath:
             scheduler.accounts,
         )
         self._learner, self._codings = rate_controller.learner, rate_controller.table.codings
+        self._packed_rates = rate_controller.table.packed_rates
         self._side_information, self._statistics = side_information, statistics
         self._detector, self._airtime, length = detector, airtime, scheduler.rotation.block_length
         self._max_body_size = get_max_body_size(length)
@@ -96,19 +97,12 @@ class RoutinePath:
         assert slot.block is not None
         (end, address, start), frontier = slot.block, self._scheduler.frontier
         outcome = self._decode_block(address, start, payload, slot.size, frontier, get_workspace())
-        if outcome == _SKIPPED:
-            return None
-        self._decoder.counters["search_nodes"] += self._node_count
-        if outcome != _DECODED:
+        if outcome == _DECODED:
+            return Block(address, start, end, self._payload[: self._payload_size].tobytes())
+        if outcome != _SKIPPED:
+            self._decoder.counters["search_nodes"] += self._node_count
             self._receiver.record_attempt(slot, [self._symbols.tobytes()] * (outcome == _REJECTED))
-            return None
-        self._statistics.record_packet(
-            "syndrome" if self._node_count else "self_contained", payload
-        )
-        row = self._table.rows[address]
-        row.rate.unverified_count = 0
-        row.series.append_range(end)
-        return Block(address, start, end, self._payload[: self._payload_size].tobytes())
+        return None
 
     @allocation_free_kernel
     def _decode_block(
@@ -120,7 +114,8 @@ class RoutinePath:
         end = start + len(self._symbols)
         prefix, self._node_count = reports.read_alert_address(payload), 0
         if (
-            not 1 < size <= min(max_size, self._max_body_size)
+            self._table.rows[address].awaits_branch
+            or not 1 < size <= min(max_size, self._max_body_size)
             or prefix in (address, reports.get_restart_prefix(address))
             or uplink.read_version_bit(payload) != self._codings[address, -1]
             or not self._risk.can_test(coding.tag_bits)
@@ -144,7 +139,7 @@ class RoutinePath:
             tag, body_size = self._decode_message(address, start, payload, coding)
         if tag < 0 or has_markers(self._symbols):
             return _SKIPPED
-        if not self._verify_symbols(address, start, tag):
+        if not self._verify_symbols(address, start, coding.mode, coding.tag_bits, tag):
             return _REJECTED
         cost_bits = group.learn_block(index, start, self._symbols, prediction)
         is_settled, jump_probability = group.describe_fit(index)
@@ -155,6 +150,7 @@ class RoutinePath:
             address, end, self._symbols, True, 0, body_size, cost_bits,
             is_settled and not math.isnan(cost_bits), jump_probability,
         )  # fmt: skip
+        self._statistics.record_routine_packet(coding.mode, size, self._node_count)
         self._record_block(address, start, size, max_size, body_size, frontier)
         return _DECODED
 
@@ -196,9 +192,11 @@ class RoutinePath:
         return seed, get_targets(len(self._symbols), bit_count, profile)
 
     @interpreted_method
-    def _verify_symbols(self, address: int, start: int, tag: int) -> bool:
-        identity, rate = self._receiver.get_identity(address), self._table.rows[address].rate.active
-        return self._decoder.verify_symbols(identity, start, self._symbols, rate, tag)
+    def _verify_symbols(self, address: int, start: int, mode: int, tag_bits: int, tag: int) -> bool:
+        identity, rate = self._receiver.get_identity(address), self._packed_rates[address]
+        return self._decoder.verify_symbols(
+            identity, start, self._symbols, rate, mode, tag_bits, tag
+        )
 
     def _record_block(
         self, address: int, start: int, size: int, max_size: int, body_size: int, frontier: int
@@ -206,6 +204,8 @@ class RoutinePath:
         """Do what the scheduler and the link do for a slot and its decoded block, and pack that."""
         symbols = self._symbols
         row, end = self._table.rows[address], start + len(symbols)
+        row.rate.unverified_count = 0
+        row.series.append_range(end)
         self._table.record_slot(row, end, 0, end, True)
         row.unaccounted_us += self._airtime.get_cell(max_size)
         row.duty.spend_credit(end, self._airtime.get_duration(size))

@@ -19,9 +19,8 @@ from rokstad.collector.frames import FrameBuilder, PlannedFrame, get_max_beacon_
 from rokstad.collector.grants import FrameContext
 from rokstad.collector.load import HEADER_BYTES, LoadEstimator
 from rokstad.collector.pacing import Pacer
-from rokstad.collector.rate_table import RateState
 from rokstad.collector.requests import Need, Request, RequestFinder
-from rokstad.collector.sensor_table import OpenBlock, Presence, SensorRow, SensorTable
+from rokstad.collector.sensor_table import Presence, SensorRow, SensorTable
 from rokstad.collector.service import FrameService, GrantSizer
 from rokstad.collector.standing_grants import StandingLayout
 from rokstad.collector.sweep import Sweep
@@ -106,7 +105,7 @@ class Scheduler:
         self._load = LoadEstimator(self._airtime, count, length)
         self._pacer = Pacer(self._airtime, config.max_age, count)
         self.accounts = BlockAccounts(self._load, self._pacer.lateness, length)
-        self.acknowledger = Acknowledger(table.rows, length, second)
+        self.acknowledger = Acknowledger(table, length, second)
         self._duty = DutyCredit(config.budget, second, has_credit=True)
         self._credits_us = dict.fromkeys(Need, 0.0)
         # The limit of the calls' share. It falls while they displace other requests.
@@ -190,11 +189,10 @@ class Scheduler:
         """Return the share of the airtime that the live blocks need, with beacons and alerts."""
         return self._get_fixed_share() + self.table.reachable_count * self._get_share(is_usual)
 
-    def count_spare_sensors(self) -> int | None:
-        """Return how many more sensors like the present ones the link would carry on time."""
+    def count_spare_sensors(self, count: int) -> int | None:
+        """Return how many more sensors than the present `count` the link would carry on time."""
         if not (share := self._get_share(is_usual=True)):
             return None
-        count = sum(self._second < row.series.valid_until for row in self.table.rows)
         return max(int((tuning.USABLE_LOAD - self._get_fixed_share()) / share) - count, 0)
 
     def list_slots(self, second: int) -> list[Slot]:
@@ -206,40 +204,28 @@ class Scheduler:
             self.table.changed.update(addresses)
             return slots
         search_second = second + 1 + self._pacer.wait_seconds // 3
+        end, start = second + 1, second + 1 - self._grid.block_length
         for address in addresses:
-            if slot := self._create_standing_slot(self.table.rows[address], second, search_second):
+            block = BlockId(end, address, start)
+            start_us, size = self._layout.find_routine_cell(self.table, address, end)
+            if size and self.is_leasing:
+                slots.append(Slot(address, [start_us], size, block, search_second, is_routine=True))
+            elif slot := self._create_standing_slot(self.table.rows[address], block, search_second):
                 slots.append(slot)
             else:
                 self.table.changed.add(address)
         return slots
 
-    def _create_standing_slot(self, row: SensorRow, second: int, search_second: int) -> Slot | None:
-        address, start = row.address, second + 1 - self._grid.block_length
-        block: BlockId | None = BlockId(second + 1, address, start)
-        if (grant := row.rate.active.grant) and self._is_routine(row, start, second + 1):
-            start_us = self._airtime.get_standing_start(second, grant)
-            return Slot(address, [start_us], grant.size, block, search_second, is_routine=True)
+    def _create_standing_slot(
+        self, row: SensorRow, block: BlockId, search_second: int
+    ) -> Slot | None:
         if not (grants := [rate.grant for rate in row.rate.list_accepted_rates() if rate.grant]):
             return None
+        second, size = block.end - 1, max(each.size for each in grants)
         is_open = any(each.start <= second < each.end for each in row.blocks)
-        if is_open or not row.series.find_unknown(start, second + 1):
-            block = None
-        starts = [self._airtime.get_standing_start(second, grant) for grant in grants]
-        return Slot(address, starts, max(each.size for each in grants), block, search_second)
-
-    def _is_routine(self, row: SensorRow, start: int, end: int) -> bool:
-        """Return whether the sensor will have no new request, if its block at `start` decodes."""
-        rate = row.rate
-        return (
-            not (row.blocks or row.is_behind or rate.pending or rate.is_doubted)
-            and rate.state is RateState.STABLE
-            and rate.stream_id != 0
-            and self.is_leasing
-            and row.is_present
-            and row.sampled_until is None
-            # The block after it is to be collected too.
-            and row.series.can_append(start, 2 * end - start)
-        )
+        is_needed = not is_open and row.series.find_unknown(block.start, block.end)
+        starts = [self._airtime.get_standing_start(second, each) for each in grants]
+        return Slot(row.address, starts, size, block if is_needed else None, search_second)
 
     def skip_to(self, second: int) -> None:
         """Pass over the seconds before `second`, in which nothing was received."""
@@ -277,7 +263,8 @@ class Scheduler:
             sent_size = size or HEADER_BYTES + round(row.body_size)
             row.duty.spend_credit(self._second, get_duration(sent_size))
             if block and row.is_reachable:
-                row.blocks[block] = OpenBlock(slot_count=1, packet_count=1)
+                opened = row.open_block(block)
+                opened.slot_count = opened.packet_count = 1
         if block and (state := row.blocks.get(block)):
             state.slot_count = max(state.slot_count - 1, 0)
             state.is_held |= is_answered
@@ -325,6 +312,7 @@ class Scheduler:
                     row.stream_attempts = 1
             case _:
                 row = rows[event.address]
+        row.update_blocks()
         self.table.changed.add(row.address)
 
     def lacks_predecessor(self, block: BlockId) -> bool:
@@ -529,12 +517,8 @@ class Scheduler:
 
     def _update_frontier(self) -> None:
         if self._second - self._frontier_second >= self._grid.block_length / 8:
-            series = self.table.series
-            if self.table.reachable_count < len(series):
-                series = [row.series for row in self.table.rows if row.is_reachable]
-            prefix_ends = [each.prefix_end for each in series]
-            ends = sorted([end for end in prefix_ends if end is not None]) or [self.frontier]
-            self.frontier, self._frontier_second = ends[len(ends) * 3 // 4], self._second
+            frontier, self._frontier_second = self.table.find_frontier(), self._second
+            self.frontier = self.frontier if frontier is None else frontier
 
     def _get_max_length(self, row: SensorRow) -> int:
         """Return the seconds that suit one packet of the sensor, and at least a block length."""
@@ -725,7 +709,7 @@ class Scheduler:
             block, search_second, predecessor_seconds = None, second + 1, 0
             if kind in BLOCK_KINDS:
                 block = get_block_id(grant)
-                state = row.blocks.setdefault(block, OpenBlock())
+                state = row.open_block(block)
                 state.slot_count, state.packet_count = state.slot_count + 1, state.packet_count + 1
                 table.charge_airtime(row, self._airtime.get_cell(grant.size), self._second)
                 is_backlog = second - grant.end > self._grid.block_length // 2

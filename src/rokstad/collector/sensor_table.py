@@ -13,7 +13,9 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from rokstad.arrays import allocation_free_kernel
+import numpy as np
+
+from rokstad.arrays import IntArray, allocation_free_kernel
 from rokstad.collector import tuning
 from rokstad.collector.coverage import UNBOUNDED, Series
 from rokstad.collector.events import BlockId, Progress
@@ -71,7 +73,21 @@ class SensorRow:
     """One sensor. `series` and `rate` have other owners, and are only read."""
 
     address: int
+    series: Series
+    rate: RateEntry
     duty: DutyCredit
+    # Whether `blocks` has any. Whoever changes that calls `open_block` or `update_blocks`.
+    has_blocks: bool
+    # Where its series ends, if it has stopped sampling.
+    sampled_until: int | None
+    # Whether it has been far behind the frontier, and has not reached it since.
+    is_behind: bool
+    # How often a stream report will still be granted.
+    stream_attempts: int
+    # Whether the outcome of a stream report is outstanding, or of its streams' proposal.
+    awaits_stream: bool
+    awaits_branch: bool
+    needs_admission: bool
     answer_count: int
     # Whether its `presence` is PRESENT, and whether it is asked for more than its presence.
     is_present: bool
@@ -100,21 +116,12 @@ class SensorRow:
     airtime_us: float
 
     presence: Presence = Presence.PRESENT
-    # Where its series ends, if it has stopped sampling.
-    sampled_until: int | None = None
-    # Whether it has been far behind the frontier, and has not reached it since.
-    is_behind: bool = False
     # A report that is needed although the state of `series` and `rate` does not show it.
     needed_report: GrantKind | None = None
-    # The stream report that is needed: its depth, and how often it will still be granted.
+    # The depth of the stream report that is needed.
     stream_depth: int = 0
-    stream_attempts: int = 0
-    # Whether the outcome of a stream report is outstanding, or of its streams' proposal.
-    awaits_stream: bool = False
-    awaits_branch: bool = False
-    # Whether an admission is to be sent, and when the device reported a new stream. One
-    # that `is_restarting` has sent only a restart report, and no block until the admission.
-    needs_admission: bool = False
+    # When the device reported a new stream. One that `is_restarting` has sent only a restart
+    # report, and no block until the admission.
     reported_second: int | None = None
     is_restarting: bool = False
     # Whether a device may be wrongly displaced or not, so that none can report the unknown rate.
@@ -140,6 +147,7 @@ class SensorRow:
             -math.inf,
         )
         self.is_present = self.is_reachable = True
+        self.sampled_until = None
         # When it last reported its newest reading, or returned from a long absence.
         self.newest_second = newest_second
         self.blocks: dict[BlockId, OpenBlock] = {}
@@ -162,6 +170,26 @@ class SensorRow:
         """Whether the sensor may lack the time or the session."""
         is_new = self.miss_count > 2 and not self.has_heard_session
         return is_new or not (self.is_present or (self.is_weak and self.is_reachable))
+
+    def open_block(self, block: BlockId) -> OpenBlock:
+        """Return the state of `block`, which is new unless the block is open."""
+        self.has_blocks = True
+        return self.blocks.setdefault(block, OpenBlock())
+
+    def update_blocks(self) -> None:
+        """Note that blocks may have been closed."""
+        self.has_blocks = bool(self.blocks)
+
+    def is_routine(self, start: int, end: int) -> bool:
+        """Return whether the sensor will have no new request, if its block at `start` decodes."""
+        return (
+            not (self.has_blocks or self.is_behind)
+            and self.rate.is_certain
+            and self.is_present
+            and self.sampled_until is None
+            # The block after it is to be collected too.
+            and self.series.can_append(start, 2 * end - start)
+        )
 
     def record_block(self, span: float, body_size: float, retry_count: int) -> None:
         """Note a decoded block of `span` block lengths. A short one says little."""
@@ -194,6 +222,8 @@ class SensorTable:
     # The link's current run of empty slots, and its run of answered ones.
     _miss_count: int
     _answer_count: int
+    # The workspace of `find_frontier`.
+    _prefix_ends: IntArray
 
     def __init__(
         self, series: Sequence[Series], rates: Sequence[RateEntry], budget: RadioBudget,
@@ -206,7 +236,7 @@ class SensorTable:
             )
             for address, each in enumerate(series)
         ]  # fmt: skip
-        self.series, self.changed = series, set(range(len(series)))
+        self.changed, self._prefix_ends = set(range(len(series))), np.empty(len(series), np.int64)
         self.loss, self.reachable_count, self.reachable_second = _INITIAL_LOSS, len(series), second
         self._block_length, self._slot_count = block_length, _INITIAL_LOSS_SLOTS
         self._heard_count = sum(row.answer_count for row in self.rows)
@@ -243,6 +273,25 @@ class SensorTable:
                 for block, state in row.blocks.items()
                 if state.progress or state.is_held or state.slot_count
             }
+            row.update_blocks()
+
+    def find_frontier(self) -> int | None:
+        """Return the second up to which a quarter of the reachable sensors are decoded."""
+        ends = np.sort(self._prefix_ends[: self._collect_prefix_ends()])
+        return ends.item(len(ends) * 3 // 4) if len(ends) else None
+
+    @allocation_free_kernel
+    def _collect_prefix_ends(self) -> int:
+        count = 0
+        for row in self.rows:
+            self._prefix_ends[count] = row.series.prefix_end
+            count += row.is_reachable and row.series.prefix_end > -UNBOUNDED
+        return count
+
+    @allocation_free_kernel
+    def confirm_range(self, address: int, start: int, end: int) -> None:
+        """See `Series.confirm_range`. This loads none of the sensor's Python objects."""
+        self.rows[address].series.confirm_range(start, end)
 
     def get_miss_probability(self, copy_count: int) -> float:
         """Return the probability that a slot stays empty. A standing one has no `copy_count`."""

@@ -41,7 +41,7 @@ class SideInformation:
 
     def has_model(self, address: int) -> bool:
         """Return whether the sensor's blocks can ever be predicted."""
-        return self._members.item(address, 0) >= 0
+        return bool(self._members[address, 0] >= 0)
 
     def find_group(self, block: BlockId) -> tuple[Group | None, int]:
         """Return the group that can model `block`, and the sensor's index in it."""

@@ -7,9 +7,10 @@ import numpy as np
 
 from rokstad.arrays import BoolArray, IntArray, allocation_free_kernel
 from rokstad.collector.rate_table import RateTable
+from rokstad.collector.sensor_table import SensorTable
 from rokstad.protocol.beacon import SYNC_BEACON_BYTES
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.protocol.rates import StandingGrant
+from rokstad.protocol.rates import GrantFields, StandingGrant
 from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, AlertCells, BlockGrid
 from rokstad.structs import compiled_struct, interpreted_method
 
@@ -67,6 +68,14 @@ class StandingLayout:
             return 0
         limit_us = MICROSECONDS - (self._alert_us if self.list_alert_starts(second) else 0)
         return min(limit_us, 1000 * self._find_next_cell(first, -1, 0)) if is_leased else limit_us
+
+    @allocation_free_kernel
+    def find_routine_cell(self, table: SensorTable, address: int, end: int) -> tuple[int, int]:
+        """Return the start and size of the packet of the block at `end`, or 0s unless routine."""
+        start_ms, size = self._cells[address, 0]
+        if not (size and table.rows[address].is_routine(end - self._block_length, end)):
+            return 0, 0
+        return self.airtime.get_standing_start(end - 1, GrantFields(start_ms, size, 0)), size
 
     def inherit_lease(self, lease_end: int, sensor_count: int) -> None:
         """Note that `sensor_count` addresses have an earlier collector's lease."""

@@ -1,11 +1,15 @@
 """Counters and running averages of one link."""
 
+import math
 from collections import Counter
 from functools import cache
 
 import numpy as np
 
 from rokstad.arrays import IntArray, allocation_free_kernel
+from rokstad.collector.cost_learning import CostLearner
+from rokstad.collector.load import HEADER_BYTES
+from rokstad.collector.sensor_table import SensorTable
 from rokstad.collector.status import LinkStatus
 from rokstad.protocol.link import LinkConfig
 from rokstad.structs import compiled_struct
@@ -18,6 +22,10 @@ _THROUGHPUT_SECONDS = 60
 _LATE_LIMIT = 0.01
 # A link is overloaded only if it uses more than this share of its budget.
 _BUSY_SHARE = 0.6
+_ROUTINE_KEYS = (
+    "self_contained_packets", "self_contained_bytes", "syndrome_packets", "syndrome_bytes",
+    "search_nodes",
+)  # fmt: skip
 
 
 @cache
@@ -35,6 +43,9 @@ class LinkStatistics:
     _block_count: int
     _reading_count: int
     _empty_slot_count: int
+    # By `_ROUTINE_KEYS`: what kernels have counted besides `counters`.
+    _routine_counts: IntArray
+    _overhead_bytes: int
     # Running sums.
     _seconds: float
     _uplink_bytes: float
@@ -51,6 +62,8 @@ class LinkStatistics:
         self.intervals = np.array([sensor.interval_seconds for sensor in config.sensors], np.int64)
         self._last_arrival_second: int | None = None
         self._budget, self._max_age = config.budget, config.max_age
+        self._routine_counts = np.zeros(len(_ROUTINE_KEYS), np.int64)
+        self._overhead_bytes = config.budget.packet_overhead_bytes
 
     @allocation_free_kernel
     def advance_time(self, seconds: int) -> None:
@@ -75,7 +88,7 @@ class LinkStatistics:
 
     def record_packet(self, purpose: str, payload: bytes) -> None:
         """Count a packet that arrived, or a beacon that was sent."""
-        size = len(payload) + self._budget.packet_overhead_bytes
+        size = len(payload) + self._overhead_bytes
         packets_key, bytes_key = _get_counter_keys(purpose)
         self.counters[packets_key] += 1
         self.counters[bytes_key] += size
@@ -86,6 +99,14 @@ class LinkStatistics:
         if purpose == "envelope":
             # A round of envelopes happens once, so its time says nothing about throughput.
             self._recent_seconds -= size / self._budget.bytes_per_second
+
+    def record_routine_packet(self, mode: int, size: int, node_count: int) -> None:
+        """Like `record_packet`, for a kernel that has decoded a standing grant's packet."""
+        counts = self._routine_counts
+        counts[2 * mode] += 1
+        counts[2 * mode + 1] += size + self._overhead_bytes
+        counts[-1] += node_count
+        self._uplink_bytes += size + self._overhead_bytes
 
     @allocation_free_kernel
     def record_slot(self, copy_count: int, is_empty: bool) -> None:
@@ -109,13 +130,34 @@ class LinkStatistics:
         """Return the share of the uplink packets that were lost."""
         return min(self._empty_slots / (self._slots + 1), 1.0)
 
-    def get_status(
-        self, second: int, backlog: int, available_backlog: float, sample_rate: float
-    ) -> LinkStatus:
-        """Return the link's health. Lost packets are estimated from the loss.
+    @allocation_free_kernel
+    def _sum_sensors(
+        self, table: SensorTable, learner: CostLearner, second: int
+    ) -> tuple[float, float, float, float]:
+        """Return the backlog, that of the sensors that answer, and their readings per second.
 
-        The sensors that answer hold `available_backlog` readings, and add `sample_rate` a second.
+        The last result is the size of their blocks over that of messages, or NaN.
         """
+        backlog = available_backlog = sample_rate = size = message_size = 0.0
+        due_before, header_size = second - self._max_age, HEADER_BYTES + self._overhead_bytes
+        for row in table.rows:
+            interval, sampled_until = self.intervals[row.address], row.sampled_until
+            end = due_before if sampled_until is None else min(due_before, sampled_until)
+            count = row.series.count_outstanding(end) / interval
+            backlog += count
+            if row.is_reachable:
+                available_backlog += count
+                sample_rate += (end == due_before < row.series.valid_until) / interval
+            if row.is_reachable and row.block_count > 1:
+                size += header_size + row.body_size
+                message_size += header_size + learner.estimate_message_size(row.address)
+        return backlog, available_backlog, sample_rate, size / message_size
+
+    def get_status(self, table: SensorTable, learner: CostLearner, second: int) -> LinkStatus:
+        """Return the link's health. Lost packets are estimated from the loss."""
+        backlog, available_backlog, sample_rate, size_ratio = self._sum_sensors(
+            table, learner, second
+        )
         seconds, loss = max(self._seconds, 1.0), self.get_loss()
         byte_count = self._downlink_bytes + self._uplink_bytes / max(1 - loss, 0.5)
         budget_used = min(1.0, byte_count / seconds / self._budget.bytes_per_second)
@@ -126,6 +168,8 @@ class LinkStatistics:
         is_busy = budget_used > _BUSY_SHARE
         retry_count = self.counters["increment_packets"] + self.counters["fallback_packets"]
         counts = {"blocks": self._block_count, "readings": self._reading_count}
+        for key, count in zip(_ROUTINE_KEYS, self._routine_counts.tolist(), strict=True):
+            counts |= {key: self.counters[key] + count} if count else {}
         return LinkStatus(
             second=second,
             last_arrival_second=self._last_arrival_second,
@@ -133,10 +177,11 @@ class LinkStatistics:
             bits_per_reading=8 * byte_count / self._readings if self._readings >= 1 else None,
             loss=loss,
             late_fraction=late_fraction,
-            backlog_readings=backlog,
-            catch_up_seconds=catch_up_seconds if backlog else 0.0,
+            backlog_readings=int(backlog),
+            catch_up_seconds=catch_up_seconds if backlog >= 1 else 0.0,
             is_overloaded=is_busy and late_fraction > _LATE_LIMIT and not is_catching_up,
             counters=dict(self.counters)
             | counts
             | {"retries": retry_count + self._empty_slot_count},
+            saving=None if math.isnan(size_ratio) else 1 - size_ratio,
         )

@@ -85,6 +85,14 @@ class StandingGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     bias_group: int = 0
 
 
+class GrantFields(NamedTuple):
+    """A `StandingGrant` as kernels take it. All fields are zero for none."""
+
+    start_ms: int
+    size: int
+    bias_group: int
+
+
 class Rate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """All that the collector has told one sensor. It has both `coding` and `grant`, or neither.
 

@@ -11,7 +11,7 @@ from functools import cache
 from typing import NamedTuple, Self
 
 from rokstad.protocol.link import MICROSECONDS, LinkConfig, RadioBudget
-from rokstad.protocol.rates import StandingGrant
+from rokstad.protocol.rates import GrantFields, StandingGrant
 from rokstad.structs import compiled_struct
 
 # Beacons start only at this interval, so sensors sleep in between.
@@ -162,7 +162,7 @@ class Airtime:
         """Return the link time from which a packet can depend on the samples before `end`."""
         return (end - 1) * MICROSECONDS + self.delay_us
 
-    def get_standing_start(self, second: int, grant: StandingGrant) -> int:
+    def get_standing_start(self, second: int, grant: StandingGrant | GrantFields) -> int:
         """Return the link time at which the packet of a standing grant starts in `second`."""
         return second * MICROSECONDS + 1000 * grant.start_ms + self.margin_us
 

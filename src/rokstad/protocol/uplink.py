@@ -140,11 +140,21 @@ def compute_block_tag(
 ) -> int:
     """Return the tag of a block's absolute time, its whole `rate`, its symbols and `trailer`."""
     assert rate.coding is not None
-    context = start.to_bytes(8, signed=True) + pack_rate(rate)
-    message = context + symbols.astype("<i8", copy=False).tobytes()
+    return compute_packed_tag(
+        identity, start, symbols, pack_rate(rate), rate.coding.tag_bits, trailer
+    )
+
+
+def compute_packed_tag(
+    identity: Identity, start: int, symbols: IntArray, packed_rate: bytes, tag_bits: int,
+    trailer: Trailer | None,
+) -> int:  # fmt: skip
+    """Like `compute_block_tag`, for the result of `pack_rate` and that rate's `tag_bits`."""
+    message = start.to_bytes(8, signed=True) + packed_rate
+    message += symbols.astype("<i8", copy=False).tobytes()
     if trailer:
         message += trailer.second.to_bytes(8, signed=True) + trailer.data
-    return identity.compute_tag(b"block/5", message, rate.coding.tag_bits)
+    return identity.compute_tag(b"block/5", message, tag_bits)
 
 
 @shared_function

@@ -79,6 +79,7 @@ def _simulate_link() -> None:
         for beacon in step.beacons:
             field.transmit_beacon(beacon)
     list(link.poll_readings())
+    link.collector.get_status()
     Lanes(0, Layout(8, 0), 1).add_increment(0, 8, 0)
 
 
