@@ -20,14 +20,19 @@ from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
 from rokstad.ownership.link_tasks import require_ownership
 from rokstad.protocol.inventory import has_radio
-from rokstad.protocol.records import ENTRY_PAGE_PREFIX, ENTRY_PART_PREFIX, Record
+from rokstad.protocol.records import (
+    ENTRY_PAGE_PREFIX,
+    ENTRY_PART_PREFIX,
+    Record,
+)
 from rokstad.protocol.seconds import MIN_SECOND, format_time
 from rokstad.series.entries import EntryVersion, LoadInfo, LoadResult
-from rokstad.series.entry_commits import Commit, encode_page
+from rokstad.series.entry_commits import HAS_ENTRIES_RECORD, Commit, encode_page
 from rokstad.series.entry_index import EntryIndex
 from rokstad.series.entry_reader import EntryReader, read_part
 from rokstad.steps import Steps
 from rokstad.storage.entry_parts import Run
+from rokstad.storage.files import require_free_space
 from rokstad.storage.packed_summary import PERIOD_SECONDS
 
 # Each commit rewrites its page, so a page of this size takes no further one.
@@ -36,6 +41,8 @@ _FULL_PAGE_BYTES = 16 << 10
 _MAX_PAGE_BYTES = 4 << 20
 # The number of a node's writes of parts that are in progress at once.
 _STAGING_WRITE_COUNT = 2
+# A load leaves this much of the disk to the live readings: about a day of them.
+_RESERVED_BYTES = 1 << 30
 
 
 @dataclass
@@ -43,7 +50,7 @@ class _Page:
     """The page to which an owner appends."""
 
     key: str = field(default_factory=lambda: ENTRY_PAGE_PREFIX + secrets.token_hex(8))
-    recorded_at: int = field(default_factory=lambda: int(time.time()))
+    recorded_at: float = field(default_factory=lambda: float(time.time()))
     commits: list[Commit] = field(default_factory=list)
     byte_count: int = 0
 
@@ -74,6 +81,8 @@ class EntryHandlers:
     async def _stage_parts(self, request: calls.StageRequest) -> None:
         served = self._served.get_link(request.link)
         _validate_runs(served, (run for part in request.parts for run in part.runs), ())
+        if self._store.directory:
+            require_free_space(self._store.directory, "the load", _RESERVED_BYTES)
         async with self._staging_slots:
             stored = served.owned.view.stored.chunks
             if parts := [part for part in request.parts if part.key not in stored]:
@@ -221,7 +230,8 @@ def _append_commit(journal: _Journal, commit: Commit) -> None:
             f"{_MAX_PAGE_BYTES} bytes; sort its rows by sensor, or split it"
         )
     page.commits.append(commit)
-    page.byte_count, journal.page, journal.unconfirmed = len(chunk.payload), page, [chunk]
+    page.byte_count, journal.page = len(chunk.payload), page
+    journal.unconfirmed = [chunk, HAS_ENTRIES_RECORD]
 
 
 def _validate_runs(served: ServedLink, runs: Iterable[Run], dams: Collection[str]) -> None:

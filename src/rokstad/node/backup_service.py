@@ -68,11 +68,11 @@ class BackupService:
         if not (pending := [end for end in ends if end is not None]):
             return None
         part = (
-            "alarm log"
+            "alarm log or entries"
             if max(pending) == MIN_SECOND
             else f"history before {format_time(max(pending))}"
         )
-        return f"owns {len(pending)} link(s) whose {part} awaits `rokstad cluster restore`"
+        return f"owns {len(pending)} link(s) whose {part} must come from `rokstad cluster restore`"
 
     async def _run_function(self, function: Callable[[], _Result]) -> _Result:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)

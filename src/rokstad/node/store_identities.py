@@ -15,8 +15,6 @@ from rokstad.storage.store import Store
 
 def find_highest_address(chunk: LogChunk) -> int:
     """Return the highest address of an alarm in `chunk`."""
-    if chunk.header.has_readings:
-        return LINK_ADDRESS  # Entries name their sensors by id.
     events = (entry for entry in decode_entries(chunk) if isinstance(entry, AlarmEvent))
     return max((event.alarm.address for event in events), default=LINK_ADDRESS)
 

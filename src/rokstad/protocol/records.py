@@ -18,6 +18,9 @@ UNVERIFIED_RATES_KEY = "collector/unverified/1"
 # The keys of the chunks that hold loaded and manual readings instead of the alarm log.
 ENTRY_KEY_PREFIX = "entries/"
 ENTRY_PART_PREFIX, ENTRY_PAGE_PREFIX = ENTRY_KEY_PREFIX + "part/", ENTRY_KEY_PREFIX + "page/"
+# An empty state record that is written with a link's commits of entries. A restore brings it back
+# first, so it shows that the entries are incomplete until the restore has ended.
+HAS_ENTRIES_KEY = ENTRY_KEY_PREFIX + "mark/1"
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -11,9 +11,12 @@ import msgspec
 import pyarrow as pa
 
 from rokstad.configuration.register import Author
-from rokstad.protocol.records import ChunkHeader, LogChunk
+from rokstad.protocol.records import HAS_ENTRIES_KEY, ChunkHeader, LogChunk, StateRecord
 from rokstad.series.entries import LoadKind
 from rokstad.storage.entry_parts import ALL_SECONDS, Part, Run
+
+# It ends the write of each page.
+HAS_ENTRIES_RECORD = StateRecord(HAS_ENTRIES_KEY, (0, 0), b"")
 
 _codec = pa.Codec("zstd")
 

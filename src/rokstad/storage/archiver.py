@@ -37,6 +37,7 @@ from rokstad.storage.errors import (
 from rokstad.storage.files import (
     ARCHIVE_DIRECTORY,
     DROPPED_DIRECTORY,
+    create_directory,
     create_staging_directory,
     require_free_space,
     sync_path,
@@ -76,6 +77,7 @@ class Archiver:
         self._store = store
         self._directory = store.directory
         self._stop_event = threading.Event()
+        self._scrubbed_hours: dict[str, int] = {}
         self._tier_planner = TierPlanner(store)
         # When each (hour, id of its newest entry) was first seen, by link.
         self._first_seen: dict[str, dict[tuple[int, int], float]] = {}
@@ -118,6 +120,7 @@ class Archiver:
     def _delete_dropped_directories(self) -> None:
         for directory in (self._directory / DROPPED_DIRECTORY).glob("*"):
             # A power loss must not return a half-deleted directory to the archive.
+            create_directory(self._directory / ARCHIVE_DIRECTORY)
             sync_path(self._directory / ARCHIVE_DIRECTORY)
             shutil.rmtree(directory, ignore_errors=True)
         archive = self._store.archive
@@ -160,11 +163,13 @@ class Archiver:
         is_large = self._store.log.get_metadata_bytes(link) > _MAX_METADATA_BYTES
         if has_sealed or (is_large and not is_rebuilding):
             self._store.rewrite_metadata(link)
-        if has_sealed:
+        current_hour = int(now // HOUR_SECONDS)
+        if self._scrubbed_hours.setdefault(link, current_hour) != current_hour:
+            self._scrubbed_hours[link] = current_hour
             # Every chunk is read once a day, so that damage is found while other copies remain.
             headers = self._store.log.list_chunk_headers(link)
             hour_count = DAY_SECONDS // HOUR_SECONDS
-            for header in headers[int(now // HOUR_SECONDS) % hour_count :: hour_count]:
+            for header in headers[current_hour % hour_count :: hour_count]:
                 self._store.read_chunks(link, [header.key])
 
     def _seal_hour(

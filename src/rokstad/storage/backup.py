@@ -44,6 +44,7 @@ from rokstad.storage.identities import (
     is_prefix,
 )
 from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, RecordLog
+from rokstad.storage.part_files import PartFiles
 from rokstad.storage.readdressing import (
     ChunkInspector,
     complete_transfer,
@@ -61,6 +62,8 @@ from rokstad.storage.summary import (
 )
 
 _ENTRIES_PER_TRANSACTION = 2000
+# Up to 32 MB of entries.
+_CHUNKS_PER_TRANSACTION = 64
 
 
 @dataclass
@@ -123,6 +126,10 @@ def merge_store(
                 for segment in store.archive.list_segments():
                     with suppress(DamagedDataError), store.handle_damage(segment.link):
                         store.archive.verify_segment(segment, now)
+                for link in store.get_links():
+                    for header in store.log.list_chunk_headers(link):
+                        with suppress(DamagedDataError):
+                            store.read_chunks(link, [header.key])
             if inventories.destination:
                 identify_addresses(store, inventories.destination)
             with create_staging_directory(destination) as staging_directory:
@@ -261,7 +268,13 @@ class _Merge:
                 _remove_duplicates(store, link, source_names)
                 store.rebuild_coverage(link)
         _merge_log(
-            self._log_path, self._salvaged_entries, select_link, store, report, self._metadata
+            self._log_path,
+            PartFiles(source),
+            self._salvaged_entries,
+            select_link,
+            store,
+            report,
+            self._metadata,
         )
         store.import_segment_files(source)
         if self._inventories.target:
@@ -385,8 +398,24 @@ def _remove_duplicates(store: Store, link: str, source_names: set[str]) -> None:
             store.log.release_hour(link, hour, last_row_id)
 
 
+def _copy_chunks(
+    entries: list[ChunkEntry], part_files: PartFiles, store: Store, report: MergeReport
+) -> None:
+    for offset in range(0, len(entries), _CHUNKS_PER_TRANSACTION):
+        records: dict[str, list[Record]] = {}
+        for entry in entries[offset : offset + _CHUNKS_PER_TRANSACTION]:
+            try:
+                chunk = part_files.load_payload(entry.link, entry.chunk)
+                records.setdefault(entry.link, []).append(chunk)
+                report.byte_count += len(chunk.payload) - len(entry.chunk.payload)
+            except DamagedDataError as error:
+                report.damage.append(str(error))
+        store.write(records)
+
+
 def _merge_log(
     path: Path,
+    part_files: PartFiles,
     salvaged_entries: list[Entry],
     select_link: Callable[[str], bool],
     store: Store,
@@ -404,19 +433,21 @@ def _merge_log(
         while batch := list(itertools.islice(entries, _ENTRIES_PER_TRANSACTION)):
             records: dict[str, list[Record]] = {}
             epochs: dict[str, Epoch] = {}
+            chunk_entries: list[ChunkEntry] = []
             for entry in batch:
                 if isinstance(entry, BlockEntry):
                     unpacked = list(unpack_records([entry.batch]))
                     records.setdefault(entry.link, []).extend(unpacked)
                 elif isinstance(entry, ChunkEntry):
                     if find_missing_chunks(get_summary(entry.link), [entry.chunk.header]):
-                        records.setdefault(entry.link, []).append(entry.chunk)
+                        chunk_entries.append(entry)
                 else:
                     listed = entry.list_records()
                     records.setdefault(entry.link, []).extend(listed)
                     epochs[entry.link] = max(entry.epoch, epochs.get(entry.link, entry.epoch))
                     merge_records(metadata.summaries[entry.link], listed)
             store.write(records, epochs)
+            _copy_chunks(chunk_entries, part_files, store, report)
             for link, epoch in epochs.items():
                 metadata.epochs[link] = max(epoch, metadata.epochs.get(link, epoch))
             report.log_entry_count += len(batch)

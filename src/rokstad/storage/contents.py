@@ -69,7 +69,7 @@ def describe_missing_contents(store: Store, contents: Contents) -> list[str]:
         chunk_count = len(find_missing_chunks(summary, listed.chunks.values()))
         if reading_count or chunk_count:
             descriptions.append(
-                f"{reading_count:,} readings and {chunk_count:,} chunks of the alarm log "
+                f"{reading_count:,} readings and {chunk_count:,} chunks of alarms or entries "
                 f"of link {link!r}"
             )
     return descriptions

@@ -14,6 +14,7 @@ from rokstad.storage.errors import DiskFullError, StorageError
 
 ARCHIVE_DIRECTORY = "archive"
 DROPPED_DIRECTORY = "dropped"
+ENTRIES_DIRECTORY = "entries"
 QUARANTINE_DIRECTORY = "quarantine"
 STAGING_DIRECTORY = "staging"
 TIERS_DIRECTORY = "tiers"

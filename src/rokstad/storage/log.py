@@ -13,6 +13,8 @@ import struct
 import threading
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterator, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
 from typing import Final
 
 import msgspec
@@ -29,6 +31,7 @@ from rokstad.storage.coverage import HOUR_SECONDS, MAX_SECOND, MIN_SECOND
 from rokstad.storage.database import Database
 from rokstad.storage.errors import DamagedDataError
 from rokstad.storage.packed_summary import Period
+from rokstad.storage.part_files import PartFiles
 from rokstad.storage.row_id_set import RowIdSet
 
 _ALL_ADDRESSES = (1 << ADDRESS_MASK_BITS) - 1
@@ -66,7 +69,7 @@ class MetadataEntry(msgspec.Struct, array_like=True, gc=False, tag=1):
 
 
 class ChunkEntry(msgspec.Struct, array_like=True, gc=False, tag=2):
-    """A chunk of a link's alarm log. It stays until a longer one replaces it, or it expires."""
+    """A chunk of a link. It stays until a longer one replaces it, or it expires."""
 
     link: str
     chunk: LogChunk
@@ -81,8 +84,9 @@ _decoder = msgspec.msgpack.Decoder(tuple[int, Entry])
 class RecordLog:
     """Entries in a `Database`. The caller serializes the methods that write to the disk."""
 
-    def __init__(self, database: Database) -> None:
-        self.database = database
+    def __init__(self, database: Database, store_directory: Path | None = None) -> None:
+        """With `store_directory`, the payloads of parts are files in it."""
+        self.database, self.part_files = database, PartFiles(store_directory)
         self.damaged_entry_count = 0
         self._released_ids = RowIdSet()
         # A write takes this lock, so other callers only copy or swap an index while they hold it.
@@ -106,6 +110,9 @@ class RecordLog:
                 self._released_ids.add_ids([row_id])
                 continue
             if isinstance(entry := decoded[1], ChunkEntry):
+                if self.part_files.is_missing(entry.link, entry.chunk.header):
+                    self._released_ids.add_ids([row_id])
+                    continue
                 _encoder.encode_into((row_id, entry.chunk.header), chunk_rows[entry.link], -1)
                 chunk_counts[entry.link] += 1
             else:
@@ -118,6 +125,12 @@ class RecordLog:
 
     def append_entries(self, entries: Sequence[Entry]) -> None:
         """Write and sync `entries` in one transaction."""
+        entries = [
+            ChunkEntry(each.link, self.part_files.save_payload(each.link, each.chunk))
+            if type(each) is ChunkEntry
+            else each
+            for each in entries
+        ]
         # A failed transaction may still have committed, so its ids are not reused.
         rows = [
             (row_id, append_checksum(_encoder.encode((row_id, entry))))
@@ -196,11 +209,12 @@ class RecordLog:
             for value in self.database.read_values([row[0]]):
                 match decode_entry(value):
                     case (_, ChunkEntry(chunk=chunk)) if chunk.header == row[1]:
-                        return chunk
+                        with suppress(DamagedDataError):
+                            return self.part_files.load_payload(link, chunk)
             # If the row is no longer indexed, a longer chunk has replaced it during this call.
             if self.release_chunks(link, [row[1]]):
                 self.damaged_entry_count += 1
-                raise DamagedDataError(f"a chunk of the alarm log is damaged: {link=}, {key=}")
+                raise DamagedDataError(f"a chunk is damaged: {link=}, {key=}")
         return None
 
     def release_chunks(self, link: str, headers: Sequence[ChunkHeader]) -> int:

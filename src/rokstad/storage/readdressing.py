@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from rokstad.protocol.records import (
+    HAS_ENTRIES_KEY,
     Branch,
     LinkSummary,
     LogChunk,
@@ -51,7 +52,7 @@ from rokstad.storage.summary import (
 # Returns the highest address to which an entry of a chunk refers, or -1.
 ChunkInspector = Callable[[LogChunk], int]
 # The keys of the states that contain no address.
-_LINK_STATE_KEYS = {HORIZON_KEY}
+_LINK_STATE_KEYS = {HORIZON_KEY, HAS_ENTRIES_KEY}
 
 
 def identify_addresses(store: Store, inventory: IdentityMap) -> None:
@@ -77,7 +78,7 @@ def readdress_link(
     common_count = count_common_addresses(stored, identities)
     chunks = [
         chunk
-        for chunk in store.read_chunks(link, summary.chunks)
+        for chunk in store.read_chunks(link, _list_alarm_keys(summary))
         if inspect_chunk(chunk) >= common_count
     ]
     directory = store.directory.parent / SUPERSEDED_DIRECTORY / derive_superseded_name(link, stored)
@@ -156,7 +157,11 @@ def transfer_link(
         catalog.install_segment(segment, source.archive.get_catalog(link).directory)
     destination.rebuild_coverage(link)
 
-    chunks = source.read_chunks(link, summary.chunks)
+    chunks = source.read_chunks(link, _list_alarm_keys(summary))
+    # Entries name their sensors by id.
+    for header in summary.chunks.values():
+        if header.has_readings:
+            destination.write({link: list(source.read_chunks(link, [header.key]))})
     common_chunks = [chunk for chunk in chunks if inspect_chunk(chunk) < common_count]
     records = [*_translate_metadata(summary, addresses), *common_chunks]
     omissions = [
@@ -178,6 +183,10 @@ def transfer_link(
         )
     destination.write({link: records}, {link: source.get_epoch(link)})
     return omissions
+
+
+def _list_alarm_keys(summary: LinkSummary) -> list[str]:
+    return [key for key, header in summary.chunks.items() if not header.has_readings]
 
 
 def _list_keys(summary: LinkSummary) -> set[int]:

@@ -90,7 +90,7 @@ class Store:
                 cleanup.enter_context(lock_directory(directory))
             database = self._open_database(directory) if directory else Database(None, snapshot)
             cleanup.callback(database.close)
-            self.log = RecordLog(database)
+            self.log = RecordLog(database, directory)
             self.archive = Archive(directory)
             self.identities = IdentityTable(directory)
             for link in self.archive.get_links():
@@ -227,6 +227,7 @@ class Store:
                 self._rebuild_entries.pop(link, None)
             self.log.release_link(link)
             self.archive.detach_link(link)
+            self.log.part_files.detach_link(link)
             return True
 
     def replace_log_entries(
@@ -287,7 +288,7 @@ class Store:
         ]
 
     def read_chunks(self, link: str, keys: Iterable[str]) -> list[LogChunk]:
-        """Return the stored chunks of the alarm log among `keys`."""
+        """Return the stored chunks among `keys`."""
         try:
             return [chunk for key in keys if (chunk := self.log.read_chunk(link, key))]
         except DamagedDataError as error:

@@ -13,6 +13,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
+from itertools import filterfalse
 from pathlib import Path
 
 import msgspec
@@ -283,11 +284,17 @@ class _ClusterBackup:
                 )
                 return None
 
-        for start in [start for start in content.periods if start + PERIOD_SECONDS <= horizon]:
+        def is_expired(start: int) -> bool:
+            """Entries never expire."""
+            reported = (version.period for version in versions.get(start, {}).values())
+            return start + PERIOD_SECONDS <= horizon and not (
+                (start in content.periods and content.periods[start].has_entries)
+                or any(each.has_readings for period in reported for each in period.decode_chunks())
+            )
+
+        for start in list(filter(is_expired, content.periods)):
             del content.periods[start]
-        starts = sorted(
-            (each for each in versions if each + PERIOD_SECONDS > horizon), reverse=True
-        )
+        starts = sorted(filterfalse(is_expired, versions), reverse=True)
         if error := next(
             filter(None, [*await gather_results(map(copy_period, starts)), error]), None
         ):

@@ -113,8 +113,13 @@ class PeriodBackup:
                 original = await self._repository.read_document(self._previous.name, PeriodContent)
                 self._content = PeriodContent([*original.segments], original.lost, original.chunks)
         self._remove_damaged_segments()
+        if self._start + PERIOD_SECONDS <= (horizon := self._source.horizon):
+            # Only its entries keep this period.
+            chunks = [each for each in self._content.chunks if not each.header.is_expired(horizon)]
+            self._content = PeriodContent(chunks=chunks)
         for version in self._versions:
-            if version is self._versions[0] or self._find_missing(version).range_count:
+            is_first = version is self._versions[0] and version.period.covered
+            if is_first or self._find_missing(version).range_count:
                 await self._copy_segments(self._source.choose_node(version))
             await self._copy_chunks(version)
         await self._copy_unsealed_hours()
@@ -144,6 +149,7 @@ class PeriodBackup:
             is_merged=len(segments) <= 1 and all(map(is_whole_period, segments)),
             known=encode_table(known, self._start),
             sizes={each: self._repository.sizes[each] for each in names},
+            has_entries=any(chunk.header.has_readings for chunk in self._content.chunks),
         )
 
     def _remove_damaged_segments(self) -> bool:
@@ -222,7 +228,7 @@ class PeriodBackup:
             node = self._source.choose_node(version)
             reply = await self._source.send_request(calls.READ_RECORDS, node, request)
             if len(reply.chunks) < len(requested):
-                raise UnavailableError(f"{node} no longer has a part of the alarm log")
+                raise UnavailableError(f"{node} no longer has a chunk that it reported")
             chunks |= {chunk.header.key: chunk for chunk in reply.chunks}
         self._content.chunks = list(chunks.values())
 

@@ -77,6 +77,8 @@ class PeriodEntry(msgspec.Struct, frozen=True):
     known: bytes
     # The objects of its segments.
     sizes: dict[str, int]
+    # Whether it has loaded or manual readings, and so outlasts the retention.
+    has_entries: bool = False
 
 
 class LinkContent(msgspec.Struct):

@@ -25,6 +25,7 @@ from rokstad.errors import UnavailableError
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import is_in_service, is_radio_link
+from rokstad.protocol.records import HAS_ENTRIES_KEY
 from rokstad.series.stored import GapReport, StoredSeries
 from rokstad.storage.summary import get_horizon
 
@@ -177,6 +178,10 @@ class GatherHandlers:
         except (TimeoutError, UnavailableError):
             return None
         owned.require_restored(request.start)
+        if owned.restored_from is not None and HAS_ENTRIES_KEY in owned.summary.states:
+            ranges = (served.source.get_series(each).get_entry_range() for each in addresses)
+            if any(max(start, request.start) < min(end, request.end) for start, end in ranges):
+                raise UnavailableError(f"the entries of link {link!r} are still being restored")
         return served if owned is served.owned and owned.is_complete_from(request.start) else None
 
     async def _read_latest(

@@ -25,6 +25,7 @@ from rokstad.ownership.events import (
     SensorsEdited,
 )
 from rokstad.processes import wait_for_event
+from rokstad.series.entry_commits import HAS_ENTRIES_RECORD
 from rokstad.series.stored import SpanPlan
 
 # How long a query waits for a silent sensor to report its first sample, in units of max_age.
@@ -197,9 +198,10 @@ class ServedLinks:
         match event:
             case RecordsCommitted() if event.link in self.links:
                 source = self.links[event.link].source
+                if not event.records or event.records[-1] == HAS_ENTRIES_RECORD:
+                    self.publish_entries(self.links[event.link])
                 if not event.records:
                     source.scan_summary()
-                    self.publish_entries(self.links[event.link])
                 elif not source.note_records(event.records):
                     return
             case SensorsEdited() if event.link in self.links:
