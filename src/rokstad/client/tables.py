@@ -32,6 +32,7 @@ SENSOR_SCHEMA = pa.schema(
         "retries_per_block": pa.float64(),
         "airtime_share": pa.float64(),
         "is_weak": pa.bool_(),
+        "formula": pa.string(),
     }
 )
 LATEST_SCHEMA = pa.schema(

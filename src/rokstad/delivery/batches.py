@@ -112,7 +112,7 @@ def finish_reading_batch(
         elif name == "time_error_seconds":
             columns.append(_build_time_error_column(time_errors, values.size))
         elif name == "error_bound":
-            columns.append(pa.array(list_error_bounds()))
+            columns.append(_build_float_column(list_error_bounds()))
         else:
             columns.append(_build_text_column(list_spans(), name, options.annotations, values.size))
     batch = pa.RecordBatch.from_arrays(columns, schema=options.schema)
@@ -129,9 +129,7 @@ def build_interval_batch(runs: Sequence[Run], intervals: Intervals, grid: Grid) 
 def finish_interval_batch(keys: list[pa.Array], intervals: Intervals) -> pa.RecordBatch:
     """Return `intervals` with the columns of their sensor ids and timestamps."""
     columns = keys.copy()
-    for column in intervals[:3]:
-        is_null = np.isnan(column)
-        columns.append(pa.array(column, mask=is_null if is_null.any() else None))
+    columns += map(_build_float_column, intervals[:3])
     columns += map(pa.array, intervals[3:-1])
     columns.append(_build_time_error_column(intervals.time_error, intervals.time_error.size))
     return pa.RecordBatch.from_arrays(columns, schema=INTERVAL_SCHEMA)
@@ -159,6 +157,11 @@ def expand_time_errors(
         for each in clip_time_errors(ranges.get(sensor.sensor_id, ()), start, end):
             time_errors[each.start + shift : each.end + shift] = each.time_error
     return time_errors
+
+
+def _build_float_column(values: FloatArray) -> pa.Array:
+    is_null = np.isnan(values)
+    return pa.array(values, mask=is_null if is_null.any() else None)
 
 
 def _build_time_error_column(time_errors: IntArray | None, row_count: int) -> pa.Array:

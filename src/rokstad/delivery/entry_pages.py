@@ -11,9 +11,9 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from rokstad.arrays import BoolArray, IntArray
+from rokstad.arrays import BoolArray
 from rokstad.delivery.batches import RowOptions
-from rokstad.delivery.grids import FixedGrid, Grid, find_indices, list_edges
+from rokstad.delivery.grids import Grid, find_indices, group_seconds
 from rokstad.delivery.intervals import Intervals
 from rokstad.delivery.messages import ReadRequest
 from rokstad.delivery.packed_readings import pack_readings
@@ -148,7 +148,11 @@ def iterate_sparse_pages(
         last, sensor = page[-1].sensor if page else None, segment.sensor
         # Two installations of a sensor can share a row.
         shares_row = last and last.sensor_id == sensor.sensor_id and last.address != sensor.address
-        if last and (last.link != sensor.link or (work >= _PAGE_ROWS and not shares_row)):
+        is_full = work >= _PAGE_ROWS and not shares_row
+        # The owner answers for entries, and the consumer's node for computed sensors.
+        if last and (
+            last.link != sensor.link or is_full or bool(last.formulas) != bool(sensor.formulas)
+        ):
             yield SparsePage(page, grid, options, revisions.get(last.link, 0))
             page, work = [], 0
         page.append(segment)
@@ -182,17 +186,13 @@ def read_sparse_page(reader: EntryReader, request: ReadRequest) -> Steps[bytes]:
 def _read_intervals(
     reader: EntryReader, request: ReadRequest, grid: Grid
 ) -> Steps[SparseIntervals]:
-    _, span_starts, span_ends = zip(*request.spans, strict=True)
-    indices = find_indices(grid, min(span_starts), max(span_ends))
-    # A calendar has few enough edges to list, and its conversions are slow.
-    edges = NO_ENTRIES.seconds if isinstance(grid, FixedGrid) else list_edges(grid, indices)
     no_rows = NO_ENTRIES.seconds
     parts = [(no_rows, no_rows, aggregate_values(NO_ENTRIES.values, no_rows > 0, no_rows))]
     for span_index, (address, start, end) in enumerate(request.spans):
         sensor, flagged = request.sensors[address], request.flagged.get(address, ())
         for entries in reader.iterate_entries(sensor.sensor_id, start, end):
             if entries.seconds.size:
-                starts, first_rows = _group_seconds(entries.seconds, grid, edges)
+                starts, first_rows = group_seconds(entries.seconds, grid)
                 is_invalid = find_invalid_entries(sensor, flagged, entries)
                 intervals = aggregate_values(entries.values, is_invalid, first_rows)
                 parts.append((np.full(starts.size, span_index), starts, intervals))
@@ -204,14 +204,3 @@ def _read_intervals(
     intervals = merge_repeated_rows(concatenate_intervals([each[2] for each in parts]), is_repeated)
     row_counts = np.bincount(span_indices[~is_repeated], minlength=len(request.spans))
     return SparseIntervals(row_counts.tolist(), starts[~is_repeated], intervals)
-
-
-def _group_seconds(seconds: IntArray, grid: Grid, edges: IntArray) -> tuple[IntArray, IntArray]:
-    """Return the start and the first row of each interval that has one of `seconds`."""
-    if isinstance(grid, FixedGrid):
-        indices = (seconds - grid.origin) // grid.step
-        first_rows = np.flatnonzero(np.append(True, indices[1:] != indices[:-1]))
-        return grid.origin + indices[first_rows] * grid.step, first_rows
-    rows = seconds.searchsorted(edges)
-    is_used = rows[1:] > rows[:-1]
-    return edges[:-1][is_used], rows[:-1][is_used]

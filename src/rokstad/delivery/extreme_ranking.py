@@ -70,6 +70,7 @@ def _fill_row(
     extremes: Sequence[float],
     tolerated_age: int | None,
 ) -> None:
+    row.error_bound = max(row.error_bound, *(each.error_bound for each in parts))
     row.pending_seconds = sum(each.pending_seconds for each in parts)
     row.lost_seconds = sum(each.lost_seconds for each in parts)
     time_error = convert_time_error(max(each.time_error for each in parts))

@@ -49,6 +49,10 @@ class ExtremesReport(msgspec.Struct, array_like=True):
     lost_seconds: int = 0
     # The greatest of `known` and `baseline`.
     time_error: int = 0
+    # The greatest of a computed sensor's values.
+    error_bound: float = 0.0
+    # Whether `envelope_values` has the extremes of all its rows.
+    is_scanned: bool = False
 
 
 class _Search:

@@ -25,6 +25,8 @@ _DAY_COUNTS, _MONTH_COUNTS = {"day": 1, "week": 7}, {"month": 1, "year": 12}
 _CALENDAR_MARGIN_SECONDS = 1000 * DAY_SECONDS
 # All the sensors of a query have the same edges, and a conversion takes several microseconds.
 _CACHED_EDGE_COUNT = 1 << 13
+# A binary search takes as long as dividing this many seconds by a step.
+_ROWS_PER_SEARCH = 8
 _RECENT_MONTHS = range(12 * 2025, 12 * 2026)
 
 
@@ -126,3 +128,19 @@ def find_indices(grid: Grid, start: int, end: int) -> range:
 def list_edges(grid: Grid, indices: range) -> IntArray:
     """Return the first second of each interval of `indices`, and the end of the last."""
     return grid.list_starts(np.array([indices.start]), np.array([len(indices) + 1]))
+
+
+def group_seconds(seconds: IntArray, grid: Grid) -> tuple[IntArray, IntArray]:
+    """Return the start and the first row of each interval that has one of the sorted `seconds`."""
+    indices = find_indices(grid, int(seconds[0]), int(seconds[-1]) + 1)
+    if isinstance(grid, FixedGrid) and len(indices) > seconds.size // _ROWS_PER_SEARCH:
+        starts = seconds - (seconds - grid.origin) % grid.step
+        first_rows = np.flatnonzero(np.append(True, starts[1:] != starts[:-1]))
+        return starts[first_rows], first_rows
+    rows = seconds.searchsorted(edges := _list_cached_edges(grid, indices))
+    is_used = rows[1:] > rows[:-1]
+    return edges[:-1][is_used], rows[:-1][is_used]
+
+
+# The sensors of a query have the same edges, and a calendar's conversions are slow.
+_list_cached_edges = lru_cache(maxsize=16)(list_edges)

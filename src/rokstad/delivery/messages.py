@@ -159,8 +159,10 @@ class LatestReport(_Message):
     value: float
     age: int
     time_error: int = 0
-    # That of an exact value. None stands for the installation's.
+    # That of an exact or a computed value. None stands for the installation's.
     error_bound: float | None = None
+    # A formula has no value for its inputs.
+    is_invalid: bool = False
 
 
 class LinkReport(_Message):

@@ -62,6 +62,8 @@ def build_sensor_list(
             sensor.valid_max,
             dict(sensor.attributes),
         )
+        if sensor.formulas:
+            view.formula, view.error_bound = sensor.formulas[-1].expression, None
         if sensor.link in reports:
             report = reports[sensor.link][sensor.address]
             current = in_service.get(sensor.sensor_id, report)
@@ -152,15 +154,22 @@ def build_latest_list(
         flags = annotations.find_annotations("flag", sensor, report.second, report.second + 1)
         delay = compute_delay(newest[sensor.sensor_id], report.age)
         time_error = 0 if value is None else report.time_error
+        bound = sensor.error_bound if report.error_bound is None else report.error_bound
         by_id[sensor.sensor_id] = views.LatestReading(
             sensor.sensor_id,
             convert_to_datetime(report.second),
             value,
-            "no_reading" if value is None else "uncertain" if time_error else "ok",
+            "invalid"
+            if report.is_invalid
+            else "no_reading"
+            if value is None
+            else "uncertain"
+            if time_error
+            else "ok",
             report.age,
             is_stale=value is None or _is_late(delay, max_age),
-            is_invalid=value is not None and (is_invalid or bool(flags)),
-            error_bound=sensor.error_bound if report.error_bound is None else report.error_bound,
+            is_invalid=report.is_invalid or (value is not None and (is_invalid or bool(flags))),
+            error_bound=None if math.isnan(bound) else bound,
             time_error_seconds=views.convert_to_json_float(convert_time_error(time_error)),
         )
     return views.LatestList(list(by_id.values()), _list_unavailable_links(sensors, reports))
@@ -258,7 +267,7 @@ def build_gap_list(
     gaps = [
         views.Gap(
             by_address[link, report.address].sensor_id,
-            link,
+            link if is_radio_link(link) else "",
             None if report.start == MIN_SECOND else convert_to_datetime(report.start),
             convert_to_datetime(report.end),
             "lost" if report.is_lost else "undecoded",

@@ -23,6 +23,7 @@ from rokstad.delivery.batches import (
     Run,
     build_interval_batch,
 )
+from rokstad.delivery.computed_spans import ComputedPlan
 from rokstad.delivery.entry_pages import (
     SharedIntervals,
     SparsePage,
@@ -183,12 +184,16 @@ class QueryPlan:
         grid: Grid | None,
         options: RowOptions = DEFAULT_ROW_OPTIONS,
         replies: Mapping[str, LinkExtents] | None = None,
+        computed: ComputedPlan | None = None,
     ) -> None:
         """`extents` has the result of `StoredSeries.find_extent`, by link and address.
 
-        The owners' `replies` add the entries.
+        The owners' `replies` add the entries, and `computed` the sensors that have formulas.
         """
-        self._replies = replies or {}
+        self._replies, self.computed = dict(replies or {}), computed
+        if computed:
+            computed.add_extents(self._replies)
+            extents = {link: reply.ranges for link, reply in self._replies.items()}
         self.entry_revisions = {
             link: each.entry_revision for link, each in self._replies.items() if each.entry_revision
         }
@@ -209,6 +214,7 @@ class QueryPlan:
         weight = row_count * self._row_weight + lengths.size * _SPAN_OVERHEAD_ROWS
         self._plan_entries()
         weight += sum(segment.estimate_work(grid) for segment in self._sparse_segments)
+        weight += computed.estimate_work(grid) if computed else 0
         self.is_large = weight > _SMALL_QUERY_ROWS or is_wide_query(
             lengths.size, int(lengths.max(initial=0))
         )
@@ -221,7 +227,12 @@ class QueryPlan:
     def encode_snapshot(self) -> str:
         """Return the text with which `continue_result` restores these rows."""
         return encode_snapshot(
-            self._sensors, self._starts, self._ends, self.revision, self.entry_revisions
+            self._sensors,
+            self._starts,
+            self._ends,
+            self.revision,
+            self.entry_revisions,
+            self.computed,
         )
 
     def continue_result(
@@ -233,6 +244,8 @@ class QueryPlan:
             self._starts, self._ends = snapshot.unpack_bounds(len(self._sensors))
             if snapshot.entry_revisions != self.entry_revisions:
                 raise ResultChangedError
+            if self.computed:
+                snapshot.restore_ends(self.computed)
             self._plan_entries()
         if last_row is not None:
             self.skip_rows(catalog, *last_row)
@@ -300,7 +313,7 @@ class QueryPlan:
     def _plan_entries(self) -> None:
         self._sparse_segments: list[SparseSegment] = []
         self._shared_segments: list[SparseSegment] = []
-        if not any(reply.pieces for reply in self._replies.values()):
+        if not self.computed and not any(reply.pieces for reply in self._replies.values()):
             return
         grid, radio_starts = self._row_grid, dict[str, int]()
         for sensor, start in compress(
@@ -309,6 +322,8 @@ class QueryPlan:
             radio_starts.setdefault(sensor.sensor_id, grid.get_start(grid.find_index(start)))
         for sensor in self._sensors:
             pieces = self._replies[sensor.link].pieces.get(sensor.address)
+            if self.computed and sensor.formulas:
+                pieces = self.computed.list_page_pieces(sensor, self.grid)
             edge = radio_starts.get(sensor.sensor_id, MAX_SECOND)
             for segment in align_segments(sensor, pieces, self.grid) if pieces else ():
                 if segment.start < edge:

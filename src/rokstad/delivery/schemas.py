@@ -6,7 +6,7 @@ from typing import Literal, get_args
 import numpy as np
 import pyarrow as pa
 
-State = Literal["ok", "no_reading", "undecoded", "lost", "uncertain"]
+State = Literal["ok", "no_reading", "undecoded", "lost", "uncertain", "invalid"]
 OptionalColumn = Literal["is_invalid", "error_bound", "flag", "note", "time_error_seconds"]
 
 STATES: tuple[State, ...] = get_args(State)
@@ -46,7 +46,7 @@ INTERVAL_SCHEMA = pa.schema(
     [
         *_KEY_FIELDS,
         *((name, pa.float64()) for name in ("min", "mean", "max")),
-        *((f"{name}_count", pa.int64()) for name in (*STATES[:-1], "invalid", "uncertain")),
+        *((f"{name}_count", pa.int64()) for name in (*STATES[:4], "invalid", "uncertain")),
         ("time_error_seconds", pa.float64()),
     ]
 )

@@ -8,9 +8,12 @@ import zlib
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
+from msgspec.structs import replace
 
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols, unpack_symbols
+from rokstad.delivery.computed_spans import ComputedPlan
 from rokstad.delivery.opaque_text import decode_text, encode_text
 from rokstad.delivery.selection import group_addresses
 from rokstad.errors import ConflictError, InvalidInputError
@@ -42,6 +45,9 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
     revision: int = 0
     # By link, unless it is 0: the revision of the entries.
     entry_revisions: dict[str, int] = {}
+    # For computed sensors: the revision of their inputs, and the packed ends of their rows.
+    input_revision: int = 0
+    computed_ends: bytes = b""
 
     def select_installations(self, sensors: Sequence[SensorInfo]) -> list[SensorInfo]:
         """Return those of `sensors` that the first query selected."""
@@ -61,6 +67,13 @@ class Snapshot(msgspec.Struct, frozen=True, array_like=True):
             raise ResultChangedError
         return starts, ends
 
+    def restore_ends(self, computed: ComputedPlan) -> None:
+        """Limit `computed` to the rows of the first query."""
+        ends = unpack_symbols([self.computed_ends]).tolist() if self.computed_ends else []
+        if (len(ends), self.input_revision) != (len(computed.spans), computed.revision):
+            raise ResultChangedError
+        computed.restore_ends(ends)
+
 
 def encode_snapshot(
     sensors: Sequence[SensorInfo],
@@ -68,6 +81,7 @@ def encode_snapshot(
     ends: IntArray,
     revision: int,
     entry_revisions: dict[str, int],
+    computed: ComputedPlan | None = None,
 ) -> str:
     """Return the opaque text for a result that has `[starts, ends)` of `sensors`."""
     last_addresses = {link: max(each) for link, each in group_addresses(sensors).items()}
@@ -75,6 +89,9 @@ def encode_snapshot(
     snapshot = Snapshot(
         last_addresses, _compute_id_checksum(sensors), *bounds, revision, entry_revisions
     )
+    if computed:
+        computed_ends = pack_symbols(np.array(computed.list_ends()))
+        snapshot = replace(snapshot, input_revision=computed.revision, computed_ends=computed_ends)
     return _VERSION_PREFIX + encode_text(snapshot)
 
 

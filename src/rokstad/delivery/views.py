@@ -42,7 +42,7 @@ class SensorView:
     unit: str
     description: str
     retired_at: datetime | None
-    error_bound: float
+    error_bound: float | None
     interval_seconds: int
     valid_min: float | None
     valid_max: float | None
@@ -58,6 +58,8 @@ class SensorView:
     retries_per_block: float | None = None
     airtime_share: float | None = None
     is_weak: bool | None = None
+    # A computed sensor's newest expression. Each of its values has its own `error_bound`.
+    formula: str | None = None
 
 
 @dataclass(slots=True)
@@ -75,7 +77,7 @@ class LatestReading:
     sensor_id: str
     timestamp: datetime | None = None
     value: JsonFloat | None = None
-    state: Literal["ok", "no_reading", "uncertain"] | None = None
+    state: Literal["ok", "no_reading", "uncertain", "invalid"] | None = None
     age: int | None = None
     is_stale: bool | None = None
     is_invalid: bool | None = None

@@ -6,7 +6,7 @@ The formulas of computed inputs are inlined, so that every piece is evaluated in
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -60,7 +60,7 @@ class FormulaIndex:
 
     def __init__(self, links: Mapping[str, Sequence[SensorInfo]]) -> None:
         self.links = links
-        self._pieces: dict[tuple[str, int], list[Piece]] = {}
+        self._pieces: dict[tuple[str, int], tuple[SensorInfo, list[Piece]]] = {}
         self._depths: dict[str, int] = {}
 
     @cached_property
@@ -68,6 +68,16 @@ class FormulaIndex:
         """The installations that have a formula."""
         groups = (sensors for link, sensors in self.links.items() if not is_radio_link(link))
         return [each for sensors in groups for each in sensors if each.formulas]
+
+    def select_computed(self, addresses: Mapping[str, Iterable[int]]) -> list[SensorInfo]:
+        """Return those of the installations at `addresses`, by link, that have a formula."""
+        return [
+            sensor
+            for link, own in addresses.items()
+            if not is_radio_link(link)
+            for sensor in map(self.links[link].__getitem__, own)
+            if sensor.formulas
+        ]
 
     def find_chain(self, sensor_id: str) -> Sequence[SensorInfo]:
         """Return the installations in time order of a sensor that has or is in a formula."""
@@ -90,9 +100,15 @@ class FormulaIndex:
         Before its first formula, it supplies its own stored readings. A second at which an input
         has no installation has no piece.
         """
-        if (key := (sensor.link, sensor.address)) not in self._pieces:
-            self._pieces[key] = list(self._iterate_pieces(sensor))
-        return self._pieces[key]
+        key = sensor.link, sensor.address
+        # The caller's installation can be from another generation.
+        if (cached := self._pieces.get(key)) is None or cached[0] != sensor:
+            cached = self._pieces[key] = sensor, list(self._iterate_pieces(sensor))
+        return cached[1]
+
+    def is_resolved(self, sensor: SensorInfo) -> bool:
+        """Return whether `list_pieces` is a mere lookup."""
+        return (sensor.link, sensor.address) in self._pieces
 
     def validate_sensor(self, sensor: SensorInfo) -> None:
         """Raise `InvalidInputError` if the formulas of `sensor` have a cycle or are too large."""

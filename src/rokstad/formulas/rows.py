@@ -22,7 +22,7 @@ from rokstad.formulas.intervals import Operand
 from rokstad.formulas.register import Input, Piece
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.validity import get_validity
+from rokstad.protocol.validity import get_exact_validity, get_validity
 
 StateArray = NDArray[np.int8]
 
@@ -115,9 +115,18 @@ def convert_symbols(
     return invalidate_readings(sensor, rows, flagged)
 
 
+def convert_entries(
+    sensor: SensorInfo, seconds: IntArray, values: FloatArray, flagged: Iterable[Range] = ()
+) -> Rows:
+    """Like `convert_symbols`, for exact values."""
+    rows = Rows(seconds, values, 0.0, np.zeros(seconds.size, np.int8))
+    return invalidate_readings(sensor, rows, flagged)
+
+
 def invalidate_readings(sensor: SensorInfo, rows: Rows, flagged: Iterable[Range] = ()) -> Rows:
     """Give the state INVALID to error codes, infinities, and flagged or out-of-range values."""
-    is_invalid = get_validity(sensor).find_invalid(rows.values) | np.isinf(rows.values)
+    validity = get_validity(sensor) if np.any(rows.bounds) else get_exact_validity(sensor)
+    is_invalid = validity.find_invalid(rows.values) | np.isinf(rows.values)
     return rows.invalidate_values(is_invalid).invalidate_ranges(flagged)
 
 
@@ -141,14 +150,21 @@ def compute_many(tasks: Sequence[tuple[Piece, Sequence[Rows], int, int]]) -> lis
     for program, indices in groups.items():
         matched = [_match_inputs(*tasks[index]) for index in indices]
         counts = [each[0].seconds.size for each in matched]
-        table = np.array([tasks[index][0].constants for index in indices]).T
-        # A scalar exponent selects a faster power.
-        constants = [each[0] if (each == each[0]).all() else each.repeat(counts) for each in table]
+        constants = repeat_constants([tasks[index][0] for index in indices], counts)
         inputs = list(map(concatenate_rows, zip(*matched, strict=True)))
         rows = _evaluate_rows(program, constants, inputs, has_bounds=True)
         for index, offsets in zip(indices, pairwise(accumulate(counts, initial=0)), strict=True):
             results[index] = rows.select_rows(slice(*offsets))
     return results
+
+
+def repeat_constants(pieces: Sequence[Piece], counts: Sequence[int]) -> Sequence[Operand]:
+    """Return the constants of `pieces`, which share a program, for `counts` rows of each."""
+    if len(pieces) == 1:
+        return pieces[0].constants
+    table = np.array([each.constants for each in pieces]).T
+    # A scalar exponent selects a faster power.
+    return [each[0] if (each == each[0]).all() else each.repeat(counts) for each in table]
 
 
 def _match_inputs(piece: Piece, inputs: Sequence[Rows], start: int, end: int) -> list[Rows]:

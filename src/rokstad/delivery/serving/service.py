@@ -22,6 +22,8 @@ from rokstad.delivery.query import Page, QueryPlan, Segment, is_wide_query
 from rokstad.delivery.schemas import READING_SCHEMA, State
 from rokstad.delivery.selection import Catalog, SelectedDevice, group_addresses
 from rokstad.delivery.serving import calls
+from rokstad.delivery.serving.computed_answers import ComputedAnswers
+from rokstad.delivery.serving.computed_reads import ComputedReader
 from rokstad.delivery.serving.entry_reads import EntryAnswers
 from rokstad.delivery.serving.following import StreamFollower
 from rokstad.delivery.serving.gather_handlers import GatherHandlers
@@ -35,7 +37,7 @@ from rokstad.delivery.serving.short_reads import register_short_read_handler
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.processes import wait_for_period
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_radio_link
 
 # Each has up to a megabyte, and can be read by another owner or replica.
 _PREFETCHED_PAGE_COUNT = 6
@@ -90,6 +92,8 @@ class DeliveryService:
             context, data_plane, self.served, self.stream_workers, entries
         )
         register_short_read_handler(context, gather_handlers, read_handlers)
+        self.computed = ComputedReader(context, self.query_workers, self.large_query_workers)
+        self.answers = ComputedAnswers(self.computed, self.get_annotations)
 
     async def run(self) -> None:
         """Sample the state of the served links until cancelled."""
@@ -149,12 +153,12 @@ class DeliveryService:
         count = len(sensors)
         is_wide = is_wide_query(count, min(end, int(time.time())) - start)
         workers = self.large_query_workers if is_wide else self.query_workers
-        addresses = await workers.run_sized(group_addresses, sensors, sensor_count=count)
+        addresses, computed = await workers.run_sized(_group_stored, sensors, sensor_count=count)
         request = GatherRequest(addresses, start, end, entry_revisions=entry_revisions)
         if count == 1 and isinstance(device := sensors[0], SelectedDevice):
             request.is_device_query, request.branch_id = True, device.branch_id
         options = RowOptions(schema, states, self.get_annotations())
-        if count == 1:
+        if count == 1 and not computed:
             page, link = Page([Segment(sensors[0], start, end)], grid, options, 0), sensors[0].link
             [request.read] = page.build_requests()
             reply = (await calls.gather_from_owners(self._context, calls.SHORT_READ, request))[link]
@@ -165,8 +169,10 @@ class DeliveryService:
             return plan
         replies = await calls.gather_from_owners(self._context, calls.EXTENTS, request)
         extents = {link: reply.ranges for link, reply in replies.items()}
+        spans = await self.computed.plan_reads(computed, (start, end), entry_revisions)
+        arguments = sensors, extents, (start, end), grid, options, replies
         return await workers.run_sized(
-            QueryPlan, sensors, extents, (start, end), grid, options, replies, sensor_count=count
+            QueryPlan, *arguments, spans if computed else None, sensor_count=count
         )
 
     def select_workers(self, plan: QueryPlan) -> WorkerPool:
@@ -230,6 +236,19 @@ class DeliveryService:
         async def read_spans(request: ReadRequest) -> bytes:
             if plan.short_read and plan.short_read.spans == request.spans:
                 return plan.short_read.content
+            if plan.computed and (request.link, request.spans[0][0]) in plan.computed.spans:
+                return await self.computed.read_page(
+                    plan.computed, request, page.options.annotations, is_large=plan.is_large
+                )
             return await read_from_owner(self._context, request, is_large=plan.is_large)
 
         return {each.link: asyncio.create_task(read_spans(each)) for each in page.build_requests()}
+
+
+def _group_stored(sensors: Sequence[SensorInfo]) -> tuple[dict[str, list[int]], list[SensorInfo]]:
+    """Return the addresses of the stored ones of `sensors` by link, and the computed ones."""
+    addresses = group_addresses(sensors)
+    if all(map(is_radio_link, addresses)):
+        return addresses, []
+    stored = group_addresses(each for each in sensors if not each.formulas)
+    return stored, [each for each in sensors if each.formulas]

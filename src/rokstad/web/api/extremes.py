@@ -14,7 +14,6 @@ from rokstad.delivery.extremes import ExtremesReport
 from rokstad.delivery.grids import FixedGrid
 from rokstad.delivery.messages import GatherRequest
 from rokstad.delivery.selection import group_addresses
-from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, parse_time_range
 from rokstad.protocol.inventory import SensorInfo
@@ -53,16 +52,18 @@ def create_extremes_router(
         for sensor in sensors if annotations.log else ():
             if flagged := annotations.find_flagged_ranges(sensor, MIN_SECOND, MAX_SECOND):
                 request.flagged.setdefault(sensor.link, {})[sensor.address] = flagged
-        reports = await calls.gather_from_owners(context, calls.EXTREMES, request)
+        reports, input_links = await delivery.answers.gather_extremes(request)
         # Read second, so that it has every reading that a report counts as known.
         extremes = await _read_extremes(delivery, sensors, reports, period)
         # A period that ends now always has seconds whose blocks are not due yet.
         tolerated_age = 2 * context.configuration.max_age if parameters.end is None else None
-        return await run_function(
-            lambda: encode_json_response(
-                rank_extremes(sensors, reports, extremes, tolerated_age, parameters.order)
-            )
-        )
+
+        def build_response() -> Response:
+            body = rank_extremes(sensors, reports, extremes, tolerated_age, parameters.order)
+            body.unavailable_links = sorted(input_links.union(body.unavailable_links))
+            return encode_json_response(body)
+
+        return await run_function(build_response)
 
     return router
 
@@ -77,7 +78,9 @@ async def _read_extremes(
     known = {
         sensor: report.known
         for sensor in sensors
-        if sensor.link in reports and (report := reports[sensor.link][sensor.address]).known
+        if sensor.link in reports
+        and (report := reports[sensor.link][sensor.address]).known
+        and not report.is_scanned
     }
     start = max(period[0], min((each[0] for each in known.values()), default=MAX_SECOND))
     end = min(period[1], max((each[1] for each in known.values()), default=MIN_SECOND))

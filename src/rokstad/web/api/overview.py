@@ -1,10 +1,10 @@
 """The routes that describe sensors, links and nodes, and the probes."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 from fastapi import APIRouter, Query, Response
 
@@ -19,14 +19,12 @@ from rokstad.delivery.serving.calls import NODE_HEALTH
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import UnavailableError
-from rokstad.net.calls import Call
-from rokstad.protocol.inventory import SensorInfo
 from rokstad.web.api.admission import Admission, Reservations
 from rokstad.web.api.parameters import GapParameters, LatestParameters, SelectionParameters
 from rokstad.web.api.responses import encode_json_response
 from rokstad.web.auth.dam_scope import CallerScope, DamScope
 
-_Reply = TypeVar("_Reply")
+_Body = views.SensorList | views.LatestList | views.GapList
 
 
 def create_overview_router(
@@ -35,16 +33,15 @@ def create_overview_router(
     """Return /sensors, /latest, /gaps, /links and /cluster."""
     router = APIRouter(prefix="/api/v1", tags=["overview"])
 
-    async def answer_gather_request(
-        call: Call[GatherRequest, dict[str, _Reply]],
-        request: GatherRequest,
-        sensors: Sequence[SensorInfo],
-        build_body: Callable[[Sequence[SensorInfo], dict[str, _Reply]], object],
-    ) -> Response:
-        replies = await calls.gather_from_owners(context, call, request)
-        return await delivery.query_workers.run_function(
-            lambda: encode_json_response(build_body(sensors, replies))
-        )
+    async def encode_body(build_body: Callable[[], _Body], input_links: set[str]) -> Response:
+        """`input_links` are the unavailable links from which selected sensors are computed."""
+
+        def build_response() -> Response:
+            body = build_body()
+            body.unavailable_links = sorted(input_links.union(body.unavailable_links))
+            return encode_json_response(body)
+
+        return await delivery.query_workers.run_function(build_response)
 
     @router.get("/sensors", response_model=views.SensorList)
     async def get_sensors(
@@ -55,8 +52,11 @@ def create_overview_router(
         """The inventory, with each sensor's mode, rate version and age."""
         sensors = await admission.admit_query(reservations, scope, parameters)
         request = GatherRequest(group_addresses(sensors), is_partial=True)
-        build_body = partial(overview.build_sensor_list, max_age=context.configuration.max_age)
-        return await answer_gather_request(calls.SENSORS, request, sensors, build_body)
+        replies, input_links = await delivery.answers.gather_sensors(request)
+        max_age = context.configuration.max_age
+        return await encode_body(
+            partial(overview.build_sensor_list, sensors, replies, max_age), input_links
+        )
 
     @router.get("/latest", response_model=views.LatestList)
     async def get_latest(
@@ -68,7 +68,7 @@ def create_overview_router(
         sensors = await admission.admit_query(reservations, scope, parameters)
         request = GatherRequest(group_addresses(sensors), is_partial=parameters.partial)
         max_age, annotations = context.configuration.max_age, delivery.get_annotations()
-        replies = await calls.gather_from_owners(context, calls.LATEST, request)
+        replies, input_links = await delivery.answers.gather_latest(request)
         run_function = delivery.query_workers.run_function
         if parameters.link and (
             predecessors := await run_function(
@@ -82,10 +82,8 @@ def create_overview_router(
             request = GatherRequest(group_addresses(predecessors), is_partial=parameters.partial)
             replies |= await calls.gather_from_owners(context, calls.LATEST, request)
             sensors = await run_function(overview.merge_installations, sensors, predecessors)
-        return await run_function(
-            lambda: encode_json_response(
-                overview.build_latest_list(sensors, replies, max_age, annotations)
-            )
+        return await encode_body(
+            partial(overview.build_latest_list, sensors, replies, max_age, annotations), input_links
         )
 
     @router.get("/gaps", response_model=views.GapList)
@@ -98,7 +96,8 @@ def create_overview_router(
         start, end = parse_time_range(parameters.start, parameters.end)
         sensors = await admission.admit_query(reservations, scope, parameters)
         request = GatherRequest(group_addresses(sensors), start, end, parameters.partial)
-        return await answer_gather_request(calls.GAPS, request, sensors, overview.build_gap_list)
+        replies, input_links = await delivery.answers.gather_gaps(request)
+        return await encode_body(partial(overview.build_gap_list, sensors, replies), input_links)
 
     @router.get("/links", response_model=views.LinkList)
     async def get_links(scope: CallerScope) -> Response:

@@ -16,7 +16,6 @@ from rokstad.alarms.views import ActionView
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.messages import GatherRequest
 from rokstad.delivery.selection import Selection, group_addresses
-from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.delivery.times import parse_time, parse_zone
 from rokstad.errors import InvalidFieldError, InvalidInputError
@@ -109,7 +108,7 @@ def create_report_router(
             rules = settings.get_rules()
             alarms = ScopedAlarms(context, settings, scope)
             history, actions = await _read_history(context, alarms, selection, sensors, period)
-            installations = await _date_additions(context, sensors, period)
+            installations = await _date_additions(delivery, sensors, period)
             spans = await run_function(list_limit_spans, installations, period, rules, actions)
             annotations = delivery.get_annotations().log
             reader = ReportReader(context, delivery, sensors)
@@ -179,12 +178,12 @@ async def _read_earlier_responses(
 
 
 async def _date_additions(
-    context: NodeContext, sensors: Sequence[SensorInfo], period: Range
+    delivery: DeliveryService, sensors: Sequence[SensorInfo], period: Range
 ) -> list[SensorInfo]:
     """Return `sensors`, with the actual start of those that were added after `period` began."""
     added = [sensor for sensor in sensors if get_addition_second(sensor) > period[0]]
     request = GatherRequest(group_addresses(added), *period)
-    reports = await calls.gather_from_owners(context, calls.SENSORS, request)
+    reports, _ = await delivery.answers.gather_sensors(request)
     return [
         date_addition(sensor, report.series_start)
         if (report := reports.get(sensor.link, {}).get(sensor.address))

@@ -15,7 +15,7 @@ from rokstad.codec.quantizer import compute_decimal_count
 from rokstad.delivery.annotations import Annotation
 from rokstad.delivery.register_views import build_annotation_list, build_installation_list
 from rokstad.delivery.times import convert_to_datetime, format_duration
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.ranges import Range
 from rokstad.series.time_errors import format_time_error
 from rokstad.web.report.alarm_history import AlarmHistory
@@ -79,7 +79,7 @@ def render_report(report: Report) -> str:
         "time_error": format_time_error,
         "grouped": "{:,}".format,
     }
-    environment.tests["in_period"] = is_in_period
+    environment.tests |= {"in_period": is_in_period, "radio_sensor": has_radio}
     now = find_present_second(report.readings, report.created_at)
     completeness = compute_completeness(report.readings, report.period, now - report.due_seconds)
     alarms = report.history.list_alarms()
@@ -110,5 +110,7 @@ def render_report(report: Report) -> str:
 def _format_reading(value: float | None, sensor: SensorInfo) -> str:
     if value is None:
         return "none"
+    if not has_radio(sensor):
+        return f"{value:.8g}"
     decimal_count = compute_decimal_count(sensor.error_bound)
     return min(f"{value:.{decimal_count}f}", f"{value:.16e}", key=len)

@@ -12,7 +12,7 @@ from rokstad.alarms.rules import LIMIT_LABELS
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.delivery.grids import CalendarGrid, find_indices
 from rokstad.delivery.times import convert_to_datetime
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.ranges import Range
 from rokstad.storage.coverage import DAY_SECONDS, HOUR_SECONDS
 from rokstad.web.report.limit_history import LimitSpan
@@ -127,7 +127,8 @@ class _ValueAxis:
             -_MAX_VALUE, _MAX_VALUE
         )
         low, high = (float(values.min()), float(values.max())) if values.size else (0.0, 1.0)
-        margin = max((high - low) / 20, series.sensor.error_bound, abs(high) * 1e-9)
+        resolution = series.sensor.error_bound * (has_radio(series.sensor) or low == high)
+        margin = max((high - low) / 20, resolution, abs(high) * 1e-9, 1e-300)
         rough_step = (high - low + 2 * margin) / 5
         power = 10.0 ** math.floor(math.log10(rough_step))
         step = next(power * factor for factor in (1, 2, 5, 10) if power * factor >= rough_step)

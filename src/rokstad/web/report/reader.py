@@ -14,7 +14,7 @@ from rokstad.delivery.messages import GatherRequest
 from rokstad.delivery.selection import group_addresses
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.service import DeliveryService
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.ranges import Range
 from rokstad.series.register import get_installed_range
@@ -42,6 +42,9 @@ class ReportReader:
         """Return the readings of each of `spans`. Those with the same range share a query."""
         request = GatherRequest(group_addresses(self._sensors), *period)
         extents = await calls.gather_from_owners(self._context, calls.EXTENTS, request)
+        computed = await self._delivery.computed.plan_reads(
+            [each for each in self._sensors if each.formulas], period
+        )
         ids_by_range: dict[Range, list[str]] = defaultdict(list)
         for span in spans:
             ids_by_range[span.start, span.end].append(span.sensor.sensor_id)
@@ -54,16 +57,24 @@ class ReportReader:
         finally:
             calls.discard_tasks(queries.values())
         # Read last, so that it covers an expiry during the queries.
-        reports = await calls.gather_from_owners(self._context, calls.SENSORS, request)
-        return [
-            SpanReadings(
-                span,
-                aggregates[span.start, span.end].get(span.sensor.sensor_id, Aggregate()),
-                extents[span.sensor.link].ranges[span.sensor.address],
-                reports[span.sensor.link][span.sensor.address].horizon,
-            )
-            for span in spans
-        ]
+        reports, _ = await self._delivery.answers.gather_sensors(request)
+
+        def describe_span(span: LimitSpan) -> SpanReadings:
+            link, address = span.sensor.link, span.sensor.address
+            report, (first, last) = reports[link][address], extents[link].ranges[address]
+            sparse_ends = [each.end for each in extents[link].pieces.get(address, ())]
+            for each in computed.spans.get((link, address), ()):
+                sparse_ends.append(each.end)
+                first, last = min(first, each.radio_start), each.end
+            is_sparse = first >= last
+            if report.series_start is not None and (sparse_ends or is_sparse):
+                first = report.series_start
+                last = max([first + 1, last, *sparse_ends])
+            aggregate = aggregates[span.start, span.end].get(span.sensor.sensor_id, Aggregate())
+            is_sparse &= not has_radio(span.sensor)
+            return SpanReadings(span, aggregate, (first, last), report.horizon, is_sparse)
+
+        return list(map(describe_span, spans))
 
     async def read_series(
         self, sensor_ids: Iterable[str], period: Range

@@ -58,6 +58,8 @@ class SpanReadings:
     aggregate: Aggregate
     extent: Range
     horizon: int = MIN_SECOND
+    # Whether only entries supply its rows.
+    is_sparse: bool = False
 
     def list_reached_limits(self) -> list[LimitName]:
         """Return the limits that a valid reading reached, by the criterion of the alarms."""
@@ -87,7 +89,11 @@ class SpanReadings:
         counts["before_series"] = min(max(first - retained_start, 0), outside_count)
         later_count = outside_count - counts["before_series"]
         counts["not_due"] = min(max(self.span.end - due[1], 0), later_count)
-        counts["not_received"] = later_count - counts["not_due"]
+        # Entries are due only at a declared interval.
+        is_irregular = self.is_sparse and self.span.sensor.interval_seconds == 1
+        counts["between_samples" if is_irregular else "not_received"] = (
+            later_count - counts["not_due"]
+        )
         return counts
 
 
