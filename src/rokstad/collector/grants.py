@@ -95,6 +95,8 @@ class GrantPlanner:
 
     def expire_plans(self, second: int) -> None:
         """Stop expecting the blocks that have not been planned for a long time."""
+        if not self._plans:
+            return
         oldest = second - _EXPECTED_SECONDS
         self._plans = {
             group: {block: plan for block, plan in plans.items() if plan.second >= oldest}

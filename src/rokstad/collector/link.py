@@ -220,8 +220,9 @@ class LinkCollector:
             self._risk.accrue_allowance(self._count_installed())
             beacons = self._plan_beacons()
         self._save_state()
-        rates = self.rate_controller.drain_records()
-        self._statistics.counters["rate_changes"] += sum(each.pending is not None for each in rates)
+        if rates := self.rate_controller.drain_records():
+            change_count = sum(each.pending is not None for each in rates)
+            self._statistics.counters["rate_changes"] += change_count
         records, self._records = rates + self._records, []
         return Step(records, beacons)
 
@@ -380,13 +381,13 @@ class LinkCollector:
         # Two devices with one address collide, which looks like a weak path or an absence.
         for address in self._sensors.drain_outliers():
             self._suspicions.record_outlier(address, self.second)
-        self._dispatch_events(
-            self.receiver.search_waiting(
-                self.second,
-                scheduler.lacks_predecessor,
-                can_request=scheduler.can_plan(self.second),
+        if self.receiver.has_searches:
+            can_request = scheduler.can_plan(self.second)
+            self._dispatch_events(
+                self.receiver.search_waiting(
+                    self.second, scheduler.lacks_predecessor, can_request=can_request
+                )
             )
-        )
         for payload in unmatched + (self._matcher.drain_arrivals(starts) if is_last else []):
             statistics.record_packet("unscheduled", payload)
             # It may come from the standing grant of a device that is not known.
@@ -481,6 +482,8 @@ class LinkCollector:
         )
         for address in self._suspicions.list_due(self.second):
             scheduler.request_identity(address)
+        if not scheduler.can_plan(self.second):
+            return []
         others = self._others.list_requests(self.second, self.rate_controller.get_report_tag_bits())
         beacon = scheduler.plan_frame(self.rate_controller.list_biases(), others)
         return self._encode_copies(beacon) if beacon else []
@@ -508,7 +511,7 @@ class LinkCollector:
         for address in (*duplicates, *self._memory.duplicates):
             if address < len(self._series):
                 self._sensors.rows[address].has_second_device = address in duplicates
-        memory = _LinkMemory(self.scheduler.has_lease, duplicates, self.scheduler.frame_seconds)
+        memory = self.scheduler.has_lease, duplicates, self.scheduler.frame_seconds
         if memory != self._memory:
-            self._memory, value = memory, msgspec.msgpack.encode(memory)
+            self._memory, value = _LinkMemory(*memory), msgspec.msgpack.encode(memory)
             self._records.append(StateRecord(MEMORY_KEY, self._get_revision(), value))

@@ -78,6 +78,11 @@ class Receiver:
         # The arguments of the last `record_attempt`.
         self._attempt: tuple[Slot | None, list[bytes]] = None, []
 
+    @property
+    def has_searches(self) -> bool:
+        """Whether `search_waiting` may have anything to do."""
+        return bool(self._receptions or self._updated_groups)
+
     def record_attempt(self, slot: Slot, rejected: list[bytes]) -> None:
         """Note that the packet of the next `slot` has failed once, with the `rejected` symbols."""
         self._attempt = slot, rejected

@@ -1,7 +1,6 @@
 """The scheduler: it decides who transmits when. `docs/scheduler.md` says why it is stable."""
 
 import heapq
-import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -102,6 +101,7 @@ class Scheduler:
             second,
         )
         self.rotation, length, count = self._grid.rotation, self._grid.block_length, len(table.rows)
+        self._phase = self.rotation.beacon_phase
         self._load = LoadEstimator(self._airtime, count, length)
         self._pacer = Pacer(self._airtime, config.max_age, count)
         self.accounts = BlockAccounts(self._load, self._pacer.lateness, length)
@@ -164,7 +164,8 @@ class Scheduler:
 
     def get_open_grants(self, rate_revision: Revision) -> OpenGrants:
         """Return what the beacons so far, and the inherited ones, leave in force."""
-        free_second = next(filter(self.can_plan, itertools.count(self._second + 1)))
+        earliest = max(self._second + 2, self._frame_end)
+        free_second = self.rotation.get_beacon_second(earliest + BEACON_PERIOD_SECONDS - 1) - 1
         lease_end = max(self._own_lease_end, self._layout.inherited_lease_end or self._second)
         return OpenGrants(free_second, lease_end, self._layout.address_count, rate_revision)
 
@@ -331,7 +332,7 @@ class Scheduler:
 
     def can_plan(self, second: int) -> bool:
         """Return whether a frame can start in the second after `second`."""
-        return self._frame_end <= second + 1 == self.rotation.get_beacon_second(second + 1)
+        return (second + 1) % BEACON_PERIOD_SECONDS == self._phase and self._frame_end <= second + 1
 
     def plan_frame(
         self, biases: Sequence[Bias], other_requests: Iterable[Request]
@@ -583,7 +584,9 @@ class Scheduler:
             addresses |= self._waiting
         self._wait_seconds = finder.wait_seconds
         while self._wake_ups and self._wake_ups[0][0] <= second + 1:
-            addresses.add(heapq.heappop(self._wake_ups)[1])
+            wake_second, address = heapq.heappop(self._wake_ups)
+            if wake_second == table.rows[address].wake_second:
+                addresses.add(address)
         for end in range(second + 1, finder.horizon + 1):
             due, polled = self._grid.get_addresses(end), self._layout.polled_addresses
             addresses.update(polled.intersection(due) if self._is_leased(end - 1) else due)
@@ -607,6 +610,8 @@ class Scheduler:
                 table.changed.add(address)
             elif len(requests) > count:
                 self._schedule_scan(row, requests[count:])
+            else:
+                row.wake_second = 0
         return [each for each in requests if each.block or each.ready_second <= second + 1]
 
     def _schedule_scan(self, row: SensorRow, requests: Sequence[Request]) -> None:

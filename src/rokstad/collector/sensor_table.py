@@ -129,7 +129,7 @@ class SensorRow:
     has_second_device: bool = False
     sent_command: RateCommand | None = None
     command_second: int = 0
-    # When its requests are next derived, unless it changes or a beacon is sent.
+    # When its requests are next derived unless it changes or a beacon is sent, or 0 for never.
     wake_second: int = 0
     # The reading of an alert that is to be acknowledged.
     alert_second: int | None = None

@@ -58,7 +58,7 @@ class LinkStatistics:
     _recent_readings: float
 
     def __init__(self, config: LinkConfig) -> None:
-        self.counters: Counter[str] = Counter(refused_short_tags=0)
+        self.counters: Counter[str] = Counter(refused_short_tags=0, rate_changes=0)
         self.intervals = np.array([sensor.interval_seconds for sensor in config.sensors], np.int64)
         self._last_arrival_second: int | None = None
         self._budget, self._max_age = config.budget, config.max_age
