@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from rokstad.cli.options import ClusterOption
 from rokstad.cli.output import format_cell
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import is_radio_link
 
 if TYPE_CHECKING:
     from rokstad.protocol.link import RadioBudget
@@ -85,6 +84,7 @@ def provision_link(
     from rokstad.net.session import ClusterSession
     from rokstad.net.transport import PeerKind
     from rokstad.processes import run_until_signal
+    from rokstad.protocol.inventory import is_radio_link
 
     async def fetch_configuration() -> Configuration:
         async with aclosing(ClusterSession(cluster, PeerKind.ADMIN)) as session:
@@ -123,6 +123,7 @@ def _provision_edge(
     from rokstad.cli.cluster_sensors import create_author
     from rokstad.context.settings import SENSOR_DIRECTORY, read_radio_key
     from rokstad.edge.edge_file import write_edge_file
+    from rokstad.protocol.inventory import is_radio_link
 
     if (dam is None) == (not links):
         raise InvalidInputError("--edge needs either --dam or --link")
