@@ -8,15 +8,19 @@ import numpy as np
 import pytest
 
 from rokstad.codec.packing import pack_symbols
+from rokstad.protocol.rates import INITIAL_RATE
 from rokstad.protocol.records import (
     Block,
     ChunkHeader,
+    Envelope,
     LinkSummary,
     LogChunk,
     LostRange,
     NewestReading,
+    RateRecord,
     SeriesStart,
     StateRecord,
+    TimeErrorRange,
 )
 from rokstad.replication import comparison
 from rokstad.storage.checksums import write_document
@@ -48,6 +52,9 @@ def draw_record(rng):
             LostRange(address, second, second + rng.choice((3, 3 * PERIOD_SECONDS))),
             SeriesStart(address, second),
             NewestReading(address, second, 0),
+            Envelope(address, second, second + end, 0, 1, 0, second, True),
+            RateRecord(address, (1, second), INITIAL_RATE, None),
+            TimeErrorRange(address, second, second + end, end),
             StateRecord(f"key-{address}", (1, second), b""),
             LogChunk(ChunkHeader(f"chunk-{second}", 0, end, times, times), b""),
         ]

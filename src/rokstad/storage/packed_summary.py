@@ -7,12 +7,24 @@ that it needs.
 """
 
 import hashlib
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple, cast
 
 import msgspec
 
-from rokstad.protocol.records import ChunkHeader, LinkSummary, StateRecord
+from rokstad.protocol.records import (
+    Branch,
+    ChunkHeader,
+    Envelope,
+    LinkSummary,
+    NewestReading,
+    RateRecord,
+    Record,
+    SeriesStart,
+    StateRecord,
+    TimeErrorRange,
+)
 from rokstad.storage import chunk_index
 from rokstad.storage.chunk_index import (
     decode_headers,
@@ -21,11 +33,22 @@ from rokstad.storage.chunk_index import (
 )
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, Coverage, list_periods
 from rokstad.storage.range_table import RangeTable, decode_table, encode_table
-from rokstad.storage.summary import find_missing_chunks, get_horizon
+from rokstad.storage.summary import find_missing_chunks, get_horizon, merge_records
 
 PERIOD_SECONDS = chunk_index.PERIOD_SECONDS
 
 _summary_decoder = msgspec.msgpack.Decoder(LinkSummary)
+_fields_decoder = msgspec.msgpack.Decoder(dict[str, msgspec.Raw])
+_table_decoder = msgspec.msgpack.Decoder(dict[int, msgspec.Raw])
+# The field of `LinkSummary` that has each type of record.
+_TABLE_NAMES: dict[type, str] = {
+    SeriesStart: "series_starts",
+    RateRecord: "rates",
+    NewestReading: "newest",
+    Envelope: "envelopes",
+    Branch: "branches",
+    TimeErrorRange: "time_errors",
+}
 
 
 class Period(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -95,6 +118,35 @@ class SensorTables(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def decode_summary(self) -> LinkSummary:
         """Return a new summary that has only these tables."""
         return _summary_decoder.decode(self.data)
+
+    def merge_records(
+        self, records: Sequence[Record], states: Mapping[str, StateRecord], *, has_new_horizon: bool
+    ) -> "SensorTables":
+        """Return the tables with `records`, without what `states` make obsolete.
+
+        Unless a state has changed, this decodes only the entries that `records` can replace.
+        """
+        if has_new_horizon or not _TABLE_NAMES.keys() >= set(map(type, records)):
+            summary = self.decode_summary()
+            merge_records(summary, [*states.values(), *records])
+            return self.from_summary(summary)
+        keys: dict[str, set[int]] = defaultdict(set)
+        for each in cast(Sequence[Any], records):
+            key = each.address if type(each) is RateRecord else each.stream_id
+            keys[_TABLE_NAMES[type(each)]].add(key)
+        fields: dict[str, Any] = _fields_decoder.decode(self.data)
+        tables = {name: _table_decoder.decode(fields[name]) for name in keys}
+        entries = {
+            name: {key: table[key] for key in keys[name] & table.keys()}
+            for name, table in tables.items()
+        }
+        summary = _summary_decoder.decode(msgspec.msgpack.encode(entries))
+        summary.states = dict(states)
+        merge_records(summary, records)
+        for name, table in tables.items():
+            fields[name] = dict(sorted((table | getattr(summary, name)).items()))
+        data = msgspec.msgpack.encode(fields)
+        return SensorTables(_compute_digest(data), data)
 
 
 class PackedSummary(NamedTuple):

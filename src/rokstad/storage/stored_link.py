@@ -207,10 +207,11 @@ class StoredLink:
             (each.stream_id, each.start, each.end) for each in records if type(each) is LostRange
         ]
         if has_new_horizon or len(lost) < len(records):
-            summary = self._tables.decode_summary()
-            merge_records(summary, self._state_summary.states.values())
-            merge_records(summary, (each for each in records if type(each) is not LostRange))
-            self._tables = SensorTables.from_summary(summary)
+            self._tables = self._tables.merge_records(
+                [each for each in records if type(each) is not LostRange],
+                self._state_summary.states,
+                has_new_horizon=has_new_horizon,
+            )
         return RangeTable.from_ranges(lost) if lost else EMPTY_TABLE
 
     def _merge_ranges(self, covered: RangeTable, lost: RangeTable) -> None:
