@@ -29,6 +29,16 @@ def test_failover_moves_only_the_dead_nodes_links():
     assert "node-03" not in after.values()
 
 
+def test_node_that_has_shed_links_gets_few_of_a_dead_nodes():
+    owners = elect_owners(CONFIGURATION, GROUPS, {}, NODES)
+    kept = [link for link in owners if owners[link] == "node-00"][:2]
+    owners = {link: node for link, node in owners.items() if node != "node-00" or link in kept}
+    owners = elect_owners(CONFIGURATION, GROUPS, owners, NODES, ["node-00"])
+    owners = elect_owners(CONFIGURATION, GROUPS, owners, NODES - {"node-01"}, ["node-00"])
+    assert len(owners) == len(CONFIGURATION.links)
+    assert Counter(owners.values())["node-00"] <= 4
+
+
 def test_link_without_a_live_replica_has_no_owner():
     live_nodes = NODES.difference(CONFIGURATION.placements["link-0"].members)
     assert "link-0" not in elect_owners(CONFIGURATION, GROUPS, {}, live_nodes)

@@ -15,20 +15,30 @@ def elect_owners(
     groups: Sequence[LinkGroup],
     owners: Mapping[str, str],
     live_nodes: Collection[str],
+    limited_nodes: Collection[str] = (),
 ) -> dict[str, str]:
-    """Keep each valid owner, and give each other link to its least loaded replica that stays."""
+    """Keep each valid owner, and give each other link to its least loaded replica that stays.
+
+    `limited_nodes` have given up links, so they get others only in proportion to what they kept.
+    """
     elected = {
         link: owners[link]
         for link, replicas in configuration.placements.items()
         if owners.get(link) in live_nodes and owners[link] in replicas.owner_candidates
     }
     loads = _count_sensors(configuration, elected)
+    mean_load = loads.total() / max(len(live_nodes), 1)
+    weights = {node: mean_load / max(loads[node], 1) for node in limited_nodes}
+
+    def weigh_load(node: str) -> float:
+        return (loads[node] + 1) * max(weights.get(node, 1), 1)
+
     for group in groups:
         for link in (link for link in group.links if link not in elected):
             group_owners = set(map(elected.get, group.links))
             target = configuration.placement_targets.get(link, ())
             candidates = [
-                (node not in target, node not in group_owners, loads[node], node)
+                (node not in target, node not in group_owners, weigh_load(node), node)
                 for node in configuration.placements[link].owner_candidates
                 if node in live_nodes
             ]

@@ -296,7 +296,9 @@ class Membership:
             return None
         self._election_inputs = inputs
         planned = self._transfers.get_planned_owners()
-        owners = elect_owners(configuration, self.get_groups(), planned, context.live_nodes)
+        limited_nodes = [name for name, entry in self._nodes.items() if entry.value]
+        groups = self.get_groups()
+        owners = elect_owners(configuration, groups, planned, context.live_nodes, limited_nodes)
         if now < self._rebalance_deadline:
             return owners
         self._rebalance_deadline = now + _REBALANCE_SECONDS
@@ -309,7 +311,7 @@ class Membership:
         # Links that a failure did not affect keep their owners while it lasts.
         if not context.live_nodes.issuperset(configuration.placement_nodes):
             return owners
-        return rebalance_owners(configuration, self.get_groups(), owners, stable_nodes)
+        return rebalance_owners(configuration, groups, owners, stable_nodes)
 
     def _pass_links(self, owners: Mapping[str, str], links: set[str]) -> Mapping[str, str]:
         context = self._context
