@@ -6,6 +6,8 @@ import ctypes
 import gc
 import platform
 import resource
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import structlog
@@ -34,6 +36,11 @@ from rokstad.web.api.service import ApiService
 _THREAD_COUNT = 16
 # A round's temporary objects exceed the default of 700. Full collections stay about as frequent.
 _GC_THRESHOLDS = (10_000, 2, 2)
+# A full collection is followed by a pause of this many times its CPU time, and at least this long.
+_GC_PAUSE_FACTOR, _MIN_GC_PAUSE_SECONDS = 300, 10.0
+# A thread waits this long for the GIL after each system call or array operation, while another is
+# busy. At the default of 5 ms, a late node reads only a few links' blocks per second.
+_SWITCH_SECONDS = 0.0005
 # The `mallopt` parameter for the free bytes at the top of the heap that are returned to the kernel.
 _M_TRIM_THRESHOLD = -1
 # The `mallopt` parameter for the size from which an allocation has its own mapping.
@@ -77,6 +84,18 @@ def _configure_process() -> None:
     # pages that a worker shares.
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
+    sys.setswitchinterval(_SWITCH_SECONDS)
+
+
+async def _collect_garbage() -> None:
+    """Pace the full collections, which allocations would begin most often on a late node."""
+    gc.set_threshold(*_GC_THRESHOLDS[:2], 1 << 30)
+    seconds = 0.0
+    while True:
+        await asyncio.sleep(max(_GC_PAUSE_FACTOR * seconds, _MIN_GC_PAUSE_SECONDS))
+        start_seconds = time.thread_time()
+        gc.collect()
+        seconds = time.thread_time() - start_seconds
 
 
 def run_node(settings: NodeSettings) -> None:
@@ -97,7 +116,7 @@ async def _run_services(settings: NodeSettings, launcher: WorkerLauncher) -> Non
             services = [control_plane, *create_services(control_plane.context, launcher)]
             node = control_plane.context.configuration.nodes[settings.name]
             _logger.info("node_started", url=node.api_url)
-            await run_concurrently(*(service.run() for service in services))
+            await run_concurrently(_collect_garbage(), *(service.run() for service in services))
         except NodeRemovedError:
             _logger.warning("node_removed")
         finally:

@@ -37,7 +37,7 @@ class DriftService:
         alarms: AlarmService,
         get_spool_status: Callable[[str], SpoolStatus | None] = lambda _: None,
     ) -> None:
-        self._context, loader = context, HistoryLoader()
+        self._context, loader = context, HistoryLoader(data_plane.is_busy)
 
         def create_worker(owned: OwnedLink) -> DriftWorker:
             served = delivery.served.links[owned.link]
