@@ -154,6 +154,33 @@ def test_owner_without_the_cpu_for_its_links_sheds_them():
         node.cpu_costs = None
 
 
+def test_owner_keeps_a_link_whose_majority_is_only_slow():
+    with run_cluster(link_count=2, sensor_count=2, sample_count=60) as cluster:
+        cluster.clients.is_enabled = False
+        owners = dict(zip(cluster.links, "DC", strict=True))
+        cluster.coordinator.owners.update(owners)
+        cluster.run_for(5)
+        cluster.kill_nodes("DE")
+        cluster.nodes["C"].disk_delay_seconds = 15.0
+        successors = set()
+        for _ in range(25):
+            cluster.run_for(1)
+            successors.add(cluster.coordinator.owners.get(cluster.links[0]))
+        assert len(successors - {"D", None}) == 1
+        cluster.nodes["C"].disk_delay_seconds = 0.0
+
+
+def test_probes_do_not_hold_up_the_slow_reads_that_caused_them():
+    with run_cluster(link_count=60, sensor_count=1, sample_count=25) as cluster:
+        cluster.clients.is_enabled = False
+        cluster.kill_nodes("DE")
+        cluster.run_for(20)
+        for name in "ABC":
+            cluster.nodes[name].read_delay_seconds = 0.25
+        cluster.start_nodes("DE")
+        assert measure_recovery_seconds(cluster, 20) is not None
+
+
 def test_no_request_to_a_paused_node_is_repeated():
     with run_cluster(link_count=40, sensor_count=1, sample_count=5, has_gateway=False) as cluster:
         cluster.clients.is_enabled = False

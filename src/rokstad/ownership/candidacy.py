@@ -30,6 +30,9 @@ from rokstad.replication.timers import RetryTimer
 _FENCED_DELAY_SECONDS = 1.0
 _FENCED_DELAY_WITHOUT_LEASE_SECONDS = 10.0
 _RESIGNATION_TIMEOUT_SECONDS = 8.0
+# The same without a quorum, while its nodes send other frames. If they are only slow, a successor
+# would wait for them too, and is likely to be one of them.
+_SLOW_QUORUM_TIMEOUT_SECONDS = 40.0
 _STALL_TIMEOUT_SECONDS = 5.0
 
 
@@ -151,7 +154,7 @@ class Candidacy:
         reason = self._find_fault()
         if reason is None:
             self._healthy_time = self._clock.now
-        elif self._clock.now - self._healthy_time >= _RESIGNATION_TIMEOUT_SECONDS:
+        elif self._clock.now - self._healthy_time >= self._get_resignation_timeout(reason):
             self._request_resignation(reason)
 
     def _send_queries(self) -> None:
@@ -206,6 +209,13 @@ class Candidacy:
         if owner.publisher.is_behind:
             return "local_replica_behind"
         return None
+
+    def _get_resignation_timeout(self, reason: ResignationReason) -> float:
+        runtime, start_time = self._context.runtime, self._clock.now - _STALL_TIMEOUT_SECONDS
+        senders = [node for node, time in runtime.frame_times.items() if time > start_time]
+        if reason == "no_quorum" and self._context.replica_set.is_quorum([runtime.name, *senders]):
+            return _SLOW_QUORUM_TIMEOUT_SECONDS
+        return _RESIGNATION_TIMEOUT_SECONDS
 
     def _request_resignation(self, reason: ResignationReason) -> None:
         self._claim_time = self._healthy_time = self._clock.now

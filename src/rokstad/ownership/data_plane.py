@@ -16,7 +16,7 @@ from rokstad.ownership.runtime import NodeRuntime, ShardContext
 from rokstad.ownership.shard import Shard
 from rokstad.ownership.side_information import SideInformation
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.link import LinkConfig, RadioBudget
+from rokstad.protocol.link import RadioBudget
 from rokstad.protocol.records import UNVERIFIED_RATES_KEY, StateRecord
 from rokstad.replication import messages
 from rokstad.replication.disk import DiskOperation, WriteOperation
@@ -54,8 +54,7 @@ class DataPlane:
         self._active_links: dict[str, None] = {}
         self._idle_timer = RetryTimer(runtime.clock, _IDLE_INTERVAL_SECONDS)
         self._configuration, self._placements = configuration, configuration.placements
-        # Of the owned links, from `_configuration`. An election then expands no other inventory.
-        self._link_configs: dict[str, LinkConfig] = {}
+        self._owners: Mapping[str, str] = {}
         runtime.cluster_incarnation = configuration.incarnation
         # The configured identities of the links whose stored addresses denote other installations.
         self._conflicts: IdentityMap = {}
@@ -122,7 +121,16 @@ class DataPlane:
         freshness: Freshness,
     ) -> None:
         """Follow `configuration` and the elected owner of each link."""
-        runtime = self._runtime
+        runtime, previous_owners, self._owners = self._runtime, self._owners, dict(owners)
+        self._side_information.apply_configuration(configuration, self._owners)
+        self._shedder.set_owners(owners)
+        is_unchanged = configuration is self._configuration and not self._conflicts
+        if is_unchanged and previous_owners and freshness is runtime.configuration_freshness:
+            # Every node sees each change of any link's owner.
+            for link, shard in self._shards.items():
+                if owners.get(link) != previous_owners.get(link):
+                    self._assign_roles(link, shard)
+            return
         # Only a recovered configuration shows that a link did not exist before.
         was_recovered = runtime.configuration_freshness is Freshness.RECOVERED
         known_links = self._placements if was_recovered else configuration.placements
@@ -130,11 +138,7 @@ class DataPlane:
         runtime.nodes, runtime.abandoned_nodes = configuration.nodes, configuration.abandoned_nodes
         replica_sets = configuration.placements.values()
         runtime.link_count = sum(runtime.name in each.nodes for each in replica_sets)
-        previous_configs = self._link_configs if configuration is self._configuration else {}
         self._configuration, self._placements = configuration, configuration.placements
-        self._link_configs = {}
-        self._side_information.apply_configuration(configuration, dict(owners))
-        self._shedder.set_owners(owners)
         # The data of a link that is not configured stays on disk: the configuration may be old.
         for link in [link for link in self._shards if link not in self._placements]:
             self._shards.pop(link).release_roles()
@@ -160,14 +164,7 @@ class DataPlane:
             context = self._shards[link].context
             context.set_identities(identities)
             context.may_join = _may_join(configuration, runtime.name, link)
-            config = None
-            if owners.get(link) == runtime.name and runtime.name in replica_set.nodes:
-                config = previous_configs.get(link) or configuration.build_link_config(
-                    link, self._radio_key, RadioBudget()
-                )
-                self._link_configs[link] = config
-            self._shards[link].assign_roles(replica_set, config)
-            self._wake_shard(link, self._shards[link])
+            self._assign_roles(link, self._shards[link])
 
     def advance_time(self, now: float) -> None:
         """Run the timers. `now` is the machine's monotonic time in seconds."""
@@ -189,6 +186,7 @@ class DataPlane:
                         del self._shards[link]
 
     def receive_node_frame(self, node: str, frame: bytes) -> None:
+        self._runtime.frame_times[node] = self._runtime.clock.now
         entries = decode_frame(frame, NODE_DECODER)
         if entries is None:
             self._runtime.counters["malformed_frames"] += 1
@@ -230,6 +228,13 @@ class DataPlane:
         runtime, operations = self._runtime, self.start_disk_operations()
         events, runtime.events = runtime.events, []
         return Output(runtime.outbox.drain_frames(), operations, events)
+
+    def _assign_roles(self, link: str, shard: Shard) -> None:
+        name, replica_set, config = self._runtime.name, self._placements[link], None
+        if self._owners.get(link) == name and name in replica_set.nodes:
+            config = self._configuration.build_link_config(link, self._radio_key, RadioBudget())
+        shard.assign_roles(replica_set, config)
+        self._wake_shard(link, shard)
 
     def _enter_incarnation(self, stored_links: set[str]) -> None:
         """Nodes that were given up may have owned any link since, and have changed its rates."""

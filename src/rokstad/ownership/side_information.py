@@ -20,6 +20,8 @@ from rokstad.storage.batches import PackedRecord, unpack_blocks
 # Predictors load serially, so that the first links resume early. A load that takes longer than
 # this delays no other.
 _EXCLUSIVE_LOAD_SECONDS = 0.5
+# More loads at once would expire in the queue of a busy node's disk, and leave their models cold.
+_MAX_LOAD_COUNT = 6
 
 
 def remove_edits(sensors: Sequence[SensorInfo]) -> tuple[SensorInfo, ...]:
@@ -44,6 +46,10 @@ def remove_editable_fields(sensors: Sequence[SensorInfo]) -> tuple[SensorInfo, .
     )  # fmt: skip
 
 
+def _index_neighbourhoods(configuration: Configuration) -> dict[str, tuple[str, ...]]:
+    return {link: links for links in plan_neighbourhoods(configuration.links) for link in links}
+
+
 class SideInformation:
     """Creates, trains and feeds the predictor of each link that this node collects.
 
@@ -56,8 +62,8 @@ class SideInformation:
         self._configuration = configuration
         self._owners: Mapping[str, str] = {}
         self.faults = LinkFaults(runtime)
-        self._neighbourhoods = plan_neighbourhoods(configuration.links)
-        # By link, the other nodes that own a link of its neighbourhood.
+        self._neighbourhoods = _index_neighbourhoods(configuration)
+        # By link, the other nodes that own a link of its neighbourhood. It is filled on demand.
         self._remote_owners: dict[str, list[str]] = {}
         self._predictors: list[RemotePredictor] = []
         # By link, the predictors that model it.
@@ -68,13 +74,8 @@ class SideInformation:
     def apply_configuration(self, configuration: Configuration, owners: Mapping[str, str]) -> None:
         previous, self._configuration, self._owners = self._configuration, configuration, owners
         if previous.links is not configuration.links and previous.links != configuration.links:
-            self._neighbourhoods = plan_neighbourhoods(configuration.links)
+            self._neighbourhoods = _index_neighbourhoods(configuration)
         self._remote_owners = {}
-        for links in self._neighbourhoods:
-            nodes = sorted(
-                {owners[link] for link in links if link in owners} - {self._runtime.name}
-            )
-            self._remote_owners.update(dict.fromkeys(links, nodes))
 
     def acquire_predictor(
         self, link: str, second: int, on_change: Callable[[], None]
@@ -84,7 +85,7 @@ class SideInformation:
         It replaces the link's previous one. `on_change` is called when it may have become ready.
         """
         configuration, fault = self._configuration, self.faults.get_fault(link)
-        names = next(each for each in self._neighbourhoods if link in each)
+        names = self._neighbourhoods[link]
         links: dict[str, Sequence[SensorInfo]] = {
             name: remove_editable_fields(configuration.links[name])
             for name in (names if fault.may_use_neighbours else [link])
@@ -120,7 +121,9 @@ class SideInformation:
 
     def publish_blocks(self, link: str, records: list[PackedRecord]) -> None:
         """Pass the blocks among a local collector's `records` to the other predictors of `link`."""
-        nodes = self._remote_owners[link]
+        if (nodes := self._remote_owners.get(link)) is None:
+            owners = filter(None, map(self._owners.get, self._neighbourhoods[link]))
+            nodes = self._remote_owners[link] = sorted({*owners} - {self._runtime.name})
         others = [each for each in self._subscribers.get(link, ()) if link not in each.users]
         if (nodes or others) and (blocks := unpack_blocks(records)):
             for node in nodes:
@@ -163,14 +166,15 @@ class SideInformation:
         now = self._runtime.clock.now
         training = [each for each in self._predictors if each.state is not TrainingState.TRAINED]
         busy = {each.remote.worker for each in training if each.state is TrainingState.FITTING}
-        self._is_training, is_loading = bool(training), False
+        self._is_training, load_count = bool(training), 0
         for predictor in training:
-            may_load = not is_loading or now >= self._exclusive_load_deadline
+            is_due = load_count < _MAX_LOAD_COUNT and now >= self._exclusive_load_deadline
+            may_load = is_due or not load_count
             if predictor.state is TrainingState.QUEUED and may_load:
                 self._exclusive_load_deadline = now + _EXCLUSIVE_LOAD_SECONDS
                 predictor.start_loads(self._configuration.placements, self._owners)
             if not predictor.can_fit:
-                is_loading |= predictor.state is TrainingState.LOADING
+                load_count += predictor.state is TrainingState.LOADING
             elif predictor.remote.worker not in busy:
                 busy.add(predictor.remote.worker)
                 predictor.start_fit(self._advance_training)

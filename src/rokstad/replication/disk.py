@@ -7,7 +7,7 @@ Write callbacks run in submission order.
 """
 
 import math
-from collections import Counter, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
@@ -25,6 +25,8 @@ MAX_BATCH_READINGS = 120_000
 # Beyond these limits a stalled disk refuses work, so that memory stays bounded.
 _MAX_QUEUED_BYTES = 64 << 20
 _MAX_QUEUED_READS = 1024
+# The result of a read waits behind the ticks, so a busy node would finish few, one at a time.
+_MAX_ACTIVE_READS = 6
 # The memory of a queued write with its callback, and that of a record, apart from its payload.
 _WRITE_BYTES = 600
 _RECORD_BYTES = 200
@@ -126,7 +128,8 @@ class FileOperation(Generic[_Result]):
         self.callback(self.result)
 
 
-DiskOperation = WriteOperation | ReadOperation | FileOperation[Any]
+_Read = ReadOperation | FileOperation[Any]
+DiskOperation = WriteOperation | _Read
 
 
 class DiskQueue:
@@ -138,12 +141,15 @@ class DiskQueue:
         # While this is set, no write starts.
         self.is_held = False
         self._next_write = WriteOperation()
-        self._reads: deque[ReadOperation | FileOperation[Any]] = deque()
+        self._reads: deque[_Read] = deque()
+        self._urgent_reads = self._reads.copy()
         self._queued_file_writes: list[FileOperation[Any]] = []
         # By link: the number of file writes that are queued or in progress.
         self._file_write_counts = Counter[str]()
         self._active_write: WriteOperation | None = None
-        self._is_reading = False
+        self._active_read_count = 0
+        # In submission order: each read, with None, and each callback of `wait_for_reads`.
+        self._unfinished_reads = OrderedDict[object, Callable[[], None] | None]()
         self._now = 0.0
 
     def advance_time(self, now: float) -> None:
@@ -192,9 +198,19 @@ class DiskQueue:
         if self._next_write.callbacks:
             self._next_write.deadline = self._now
 
-    def submit_read(self, read: ReadOperation | FileOperation[Any]) -> None:
-        if len(self._reads) < _MAX_QUEUED_READS:
-            self._reads.append(read)
+    def submit_read(self, read: _Read, *, is_urgent: bool = False) -> None:
+        """Queue `read`. An urgent one, for which a link's collection waits, precedes repair."""
+        reads = self._urgent_reads if is_urgent else self._reads
+        if len(reads) < _MAX_QUEUED_READS:
+            reads.append(read)
+            self._unfinished_reads[read] = None
+
+    def wait_for_reads(self, callback: Callable[[], None]) -> None:
+        """Call `callback` after the callbacks of the reads so far, or never if too many wait."""
+        if not self._unfinished_reads:
+            callback()
+        elif len(self._unfinished_reads) < 4 * _MAX_QUEUED_READS:
+            self._unfinished_reads[object()] = callback
 
     def submit_file_write(self, write: FileOperation[Any]) -> None:
         """The caller bounds the number of these, whose callbacks always run."""
@@ -202,15 +218,17 @@ class DiskQueue:
         self._file_write_counts[write.link] += 1
 
     def start_operations(self) -> list[DiskOperation]:
-        """Return the operations to execute now: at most one transaction and one read."""
+        """Return the operations to execute now: at most one transaction and a few reads."""
         operations: list[DiskOperation] = [*self._queued_file_writes]
         self._queued_file_writes.clear()
         if self._next_write.deadline <= self._now and not (self._active_write or self.is_held):
             operations.append(self._next_write)
             self._active_write, self._next_write = self._next_write, WriteOperation()
-        if self._reads and not self._is_reading:
-            operations.append(self._reads.popleft())
-            self._is_reading = True
+        while (reads := self._urgent_reads or self._reads) and (
+            self._active_read_count < _MAX_ACTIVE_READS
+        ):
+            operations.append(reads.popleft())
+            self._active_read_count += 1
         return operations
 
     def finish_operation(self, operation: DiskOperation) -> None:
@@ -220,8 +238,13 @@ class DiskQueue:
         elif isinstance(operation, FileOperation) and operation.is_write:
             self._file_write_counts[operation.link] -= 1
         else:
-            self._is_reading = False
+            self._active_read_count -= 1
         operation.run_callbacks()
+        waiting = self._unfinished_reads
+        waiting.pop(operation, None)
+        while callback := next(iter(waiting.values()), None):
+            waiting.popitem(last=False)
+            callback()
 
 
 def _estimate_record_bytes(record: PackedRecord) -> int:

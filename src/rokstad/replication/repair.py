@@ -25,7 +25,7 @@ from rokstad.replication.transfers import TransferScheduler
 # The interval of the periodic merges after a start or a missed write.
 _MIN_ANTI_ENTROPY_SECONDS = 8.0
 # It is at least this long for each link of the node, since all of them start together.
-_ANTI_ENTROPY_SECONDS_PER_LINK = 0.2
+_ANTI_ENTROPY_SECONDS_PER_LINK = 0.8
 # The interval doubles up to this while no write is missed.
 _MAX_ANTI_ENTROPY_SECONDS = 600.0
 # A recovery waits for a node outside the replica set until it has been silent for this long.

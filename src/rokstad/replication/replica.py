@@ -47,7 +47,7 @@ def answer_block_request(
     has_parts = any(key.startswith(ENTRY_PART_PREFIX) for key in request.chunk_keys)
     chunk_keys = request.chunk_keys[: _MAX_REPLY_PARTS if has_parts else None]
     read = ReadOperation(context.link, request.ranges, send_blocks, chunk_keys)
-    context.runtime.disk.submit_read(read)
+    context.runtime.disk.submit_read(read, is_urgent=request.is_history)
 
 
 class Replica:

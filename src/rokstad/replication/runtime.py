@@ -11,7 +11,7 @@ import msgspec
 
 from rokstad.configuration.model import Freshness, NodeInfo
 from rokstad.configuration.replica_set import ReplicaSet
-from rokstad.replication.disk import DiskQueue, ReadOperation
+from rokstad.replication.disk import DiskQueue
 from rokstad.replication.frames import Outbox
 from rokstad.replication.messages import BulkProbe, NodeMessage, Probe
 from rokstad.replication.probes import PeerProbes
@@ -37,6 +37,8 @@ class Runtime:
     abandoned_nodes: frozenset[str] = frozenset()
     # The number of links whose replica sets have this node.
     link_count: int = 0
+    # By node: when its last frame arrived.
+    frame_times: dict[str, float] = field(default_factory=dict)
     clock: Clock = field(default_factory=Clock)
     disk: DiskQueue = field(default_factory=DiskQueue)
     outbox: Outbox = field(default_factory=Outbox)
@@ -58,7 +60,7 @@ class Runtime:
 
         if not probe.is_echo:
             if probe.is_bulk:
-                self.disk.submit_read(ReadOperation("", [], send_echo))
+                self.disk.wait_for_reads(send_echo)
             else:
                 self.disk.submit_write("", (), None, send_echo)
         elif probe.nonce == self.probe_nonce:

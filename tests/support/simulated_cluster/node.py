@@ -102,7 +102,7 @@ class SimulatedNode(Process):
         self.counters: Counter[str] = Counter()
         self.sources: dict[str, LinkSource] = {}
         self.disk_delay_seconds = NORMAL_DISK_DELAY_SECONDS
-        self.read_delay_seconds = 0.0
+        self.read_delay_seconds = self._read_end_time = 0.0
         self.is_disk_full = False
         self.workers = SimulatedWorkers(self)
         # A collector's failure fails the test, unless this is a list.
@@ -200,7 +200,11 @@ class SimulatedNode(Process):
         for operation in output.disk_operations:
             self._operations.append(operation)
             delay = self.disk_delay_seconds * self.scheduler.rng.uniform(0.2, 1.8)
-            delay += 0.0 if isinstance(operation, WriteOperation) else self.read_delay_seconds
+            if self.read_delay_seconds and not isinstance(operation, WriteOperation):
+                # One thread executes all reads.
+                now = self.scheduler.now
+                self._read_end_time = max(self._read_end_time, now) + self.read_delay_seconds
+                delay += self._read_end_time - now
             finish_operation = partial(self._finish_operation, operation)
             self.scheduler.call_later(delay, partial(self.apply_input, finish_operation))
         for event in output.events:
