@@ -2,7 +2,7 @@
 
 Version 5 is `5.` and the URL-safe Base64 of a zlib stream of MessagePack. It holds no node's
 state, so any node resumes it, and no address, which a restore can give to another sensor.
-Version 4 lacks `revision`, and version 3 also `request_second`.
+Version 4 lacks the fields from `revision` on, and version 3 also `request_second`.
 Versions 1 and 2, which consumers may have stored, have a position per address.
 """
 
@@ -32,6 +32,7 @@ _MAX_ENTRY_COUNT = 100_000
 
 _AddressCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_LINK_ADDRESSES)]
 _Second = Annotated[int, msgspec.Meta(ge=LATEST, le=MAX_SECOND)]
+_Revision = Annotated[int, msgspec.Meta(ge=0)]
 _ENTRY_LIMIT = msgspec.Meta(max_length=_MAX_ENTRY_COUNT)
 
 
@@ -57,7 +58,9 @@ class Cursor:
     `generation` is that of the inventory to which the positions refer, and None for a new stream.
     `address_seconds` has the positions of versions 1 and 2, by link and address.
     `request_second` is the node's Unix time of the request to which the positions LATEST refer.
-    `revision` is that of the register under which the earlier rows were delivered.
+    `revision` is that of the register under which the earlier rows were delivered, and
+    `entry_revisions` has those of each link's entries: 0 if absent, and None if not yet known.
+    A stream that `is_live` has begun at LATEST, and so does each computed sensor that is added.
     """
 
     selection: Selection
@@ -68,6 +71,8 @@ class Cursor:
     address_seconds: Mapping[str, IntArray] = field(default_factory=dict)
     request_second: int | None = None
     revision: int = 0
+    entry_revisions: Mapping[str, int | None] = field(default_factory=dict)
+    is_live: bool = False
 
 
 class _PackedCursor(msgspec.Struct, array_like=True):
@@ -80,7 +85,9 @@ class _PackedCursor(msgspec.Struct, array_like=True):
     checksums: Annotated[list[int], _ENTRY_LIMIT] = []
     sensors: Annotated[dict[str, SensorPosition], _ENTRY_LIMIT] = {}
     request_second: _Second | None = None
-    revision: Annotated[int, msgspec.Meta(ge=0)] = 0
+    revision: _Revision = 0
+    entry_revisions: Annotated[dict[str, _Revision | None], _ENTRY_LIMIT] = {}
+    is_live: bool = False
 
 
 def encode_cursor(cursor: Cursor) -> str:
@@ -97,6 +104,8 @@ def encode_cursor(cursor: Cursor) -> str:
         cursor.sensors,
         cursor.request_second,
         cursor.revision,
+        dict(cursor.entry_revisions),
+        cursor.is_live,
     )
     return f"{CURSOR_VERSION}.{encode_text(packed)}"
 
@@ -125,7 +134,10 @@ def _decode_body(body: str, version: str) -> Cursor:
         link: LinkPositions(checksum, seconds[link], completed_counts[link])
         for link, checksum in zip(packed.counts, packed.checksums, strict=True)
     }
-    return Cursor(*header, links, packed.sensors, {}, packed.request_second, packed.revision)
+    revisions = packed.revision, packed.entry_revisions
+    return Cursor(
+        *header, links, packed.sensors, {}, packed.request_second, *revisions, packed.is_live
+    )
 
 
 def _unpack_by_link(data: bytes, counts: Mapping[str, int], minimum: int) -> dict[str, IntArray]:

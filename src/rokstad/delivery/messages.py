@@ -5,7 +5,10 @@ can be repeated to any later owner. The version is part of the channel names.
 """
 
 import msgspec
+import numpy as np
 
+from rokstad.arrays import FloatArray, IntArray
+from rokstad.codec.packing import unpack_symbols
 from rokstad.collector.status import LinkStatus, SensorStatus
 from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.grids import Grid
@@ -14,6 +17,7 @@ from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.protocol.records import Block, TimeErrorRange
+from rokstad.protocol.value_batches import ValueRecord
 from rokstad.series.entry_index import Piece
 
 # (address, start, end)
@@ -24,27 +28,53 @@ class _Message(msgspec.Struct, array_like=True):
     pass
 
 
+class EntryBlock(_Message, gc=False):
+    """All entries of an address in `[start, end)`. `payload` has their packed seconds."""
+
+    stream_id: int
+    start: int
+    end: int
+    payload: bytes = b""
+    values: bytes = b""
+
+    def unpack_rows(self) -> tuple[IntArray, FloatArray]:
+        """Return the seconds and the values."""
+        return unpack_symbols([self.payload]), np.frombuffer(self.values)
+
+
 class LinkPoll(_Message):
     """A stream's next second per address, in the format of `codec.packing`.
 
     An address that the stream does not read has MAX_SECOND. `superseded` lists the installations
     whose successor the stream cannot read until they are complete. `revision` is that of the link's
     newest correction. An owner with another one does not answer. `known_version` is that of the
-    previous answer, if that left nothing to read at `positions`.
+    previous answer, if that left nothing to read at these positions.
+
+    `entry_revision` is the revision of the link's entries that the stream has, if any.
+    `input_positions` and `ending_inputs` are like `positions` and `superseded`, for the inputs of
+    its formulas. With `early_sequence`, it also asks for their records that follow a gap.
     """
 
     positions: bytes
     superseded: set[int]
     revision: int = 0
     known_version: int | None = None
+    entry_revision: int | None = None
+    input_positions: bytes = b""
+    ending_inputs: set[int] = set()
+    early_sequence: int | None = None
 
 
 class PollRequest(_Message):
-    """Asks for about `max_rows` readings at most, waiting up to `wait_seconds` for the first."""
+    """Asks for about `max_rows` readings at most, waiting up to `wait_seconds` for the first.
+
+    One that `is_deferrable` waits that long in any case, unless a crossing or an entry arrives.
+    """
 
     links: dict[str, LinkPoll]
     max_rows: int
     wait_seconds: float
+    is_deferrable: bool = False
 
 
 class LinkDelta(_Message):
@@ -56,6 +86,9 @@ class LinkDelta(_Message):
     `link_second` is the owner's estimate of the link's current time. `time_errors` has the
     seconds of `blocks` with an uncertain time. `version` identifies the link's state. With
     `is_unchanged`, that is the poll's `known_version`: the previous waits hold, and nothing is new.
+
+    An address has `entries` or `blocks`, not both. `changes` has, by sensor id, the seconds whose
+    entries may differ between the poll's `entry_revision` and this one.
     """
 
     blocks: list[Block] = []
@@ -66,6 +99,12 @@ class LinkDelta(_Message):
     time_errors: list[TimeErrorRange] = []
     version: int | None = None
     is_unchanged: bool = False
+    entries: list[EntryBlock] = []
+    entry_revision: int = 0
+    changes: dict[str, list[Range]] = {}
+    inputs: "LinkDelta | None" = None
+    early_records: list[ValueRecord] = []
+    early_sequence: int = 0
 
 
 class ReadRequest(_Message):

@@ -18,7 +18,7 @@ from rokstad.codec.packing import unpack_symbols
 from rokstad.delivery.annotations import Annotation, AnnotationIndex, AnnotationType
 from rokstad.delivery.batches import RowOptions, Run, build_reading_batch, expand_time_errors
 from rokstad.delivery.columns import decode_columns
-from rokstad.delivery.sparse_rows import build_sparse_batch, decode_rows
+from rokstad.delivery.sparse_rows import SparseRows, build_sparse_batch, decode_rows, encode_rows
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import TimeErrorRange
 
@@ -42,6 +42,9 @@ class _Blocks(msgspec.Struct, array_like=True):
     runs: list[tuple[str, float, int, int]]
     payloads: list[bytes]
     time_errors: Mapping[str, Sequence[TimeErrorRange]] = {}
+    # The sensor id of each span of entered or computed rows, and their `SparseRows`.
+    sparse_ids: list[str] = []
+    sparse_rows: bytes = b""
 
 
 def build_batch_from_replies(
@@ -89,11 +92,18 @@ def unpack_readings(batch: pa.RecordBatch, schema: pa.Schema) -> pa.RecordBatch:
 
 
 def pack_blocks(
-    runs: Sequence[Run], payloads: list[bytes], time_errors: Mapping[str, Sequence[TimeErrorRange]]
+    runs: Sequence[Run],
+    payloads: list[bytes],
+    time_errors: Mapping[str, Sequence[TimeErrorRange]],
+    sparse_sensors: Sequence[SensorInfo] = (),
+    sparse_rows: SparseRows | None = None,
 ) -> pa.RecordBatch:
     """Return a stream's blocks as a batch, which is empty if there are none."""
     headers = [(each.sensor_id, each.error_bound, start, count) for each, start, count in runs]
-    return _build_packed_batch(_Blocks(headers, payloads, time_errors)) if runs else _EMPTY_BATCH
+    blocks = _Blocks(headers, payloads, time_errors, [each.sensor_id for each in sparse_sensors])
+    if sparse_rows:
+        blocks.sparse_rows = encode_rows(sparse_rows._replace(error_bounds=None))
+    return _build_packed_batch(blocks) if runs or sparse_sensors else _EMPTY_BATCH
 
 
 def unpack_blocks(batch: pa.RecordBatch) -> pa.RecordBatch:
@@ -106,7 +116,12 @@ def unpack_blocks(batch: pa.RecordBatch) -> pa.RecordBatch:
         for sensor_id, error_bound, start, count in blocks.runs
     ]
     time_errors = expand_time_errors(runs, blocks.time_errors)
-    return build_reading_batch(runs, unpack_symbols(blocks.payloads), time_errors=time_errors)
+    readings = build_reading_batch(runs, unpack_symbols(blocks.payloads), time_errors=time_errors)
+    if not blocks.sparse_ids:
+        return readings
+    sensors = [SensorInfo(sensor_id, "", "", "") for sensor_id in blocks.sparse_ids]
+    sparse = build_sparse_batch(sensors, decode_rows(blocks.sparse_rows), RowOptions())
+    return pa.concat_batches([readings, sparse])
 
 
 def _order_rows(runs: Sequence[Run], columns: dict[str, IntArray]) -> IntArray:

@@ -1,7 +1,7 @@
 """A stream's positions: one per sensor in its cursor, and one per address in its polls."""
 
 from bisect import bisect_left
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate, pairwise, starmap
 
 import numpy as np
@@ -62,7 +62,7 @@ class StreamPositions:
         for link, link_addresses in addresses.items():
             is_selected[self._offsets[link] :][link_addresses] = True
         is_selected[suspended_indices] = False
-        self._is_selected_origin = is_selected.copy()
+        self._is_selected, self._is_selected_origin = is_selected, is_selected.copy()
         self._chain_origins = np.array(
             [self._get_index(catalog.chains[sensor_id][0]) for sensor_id in self._chains], np.int64
         )
@@ -96,6 +96,19 @@ class StreamPositions:
         self.superseded: dict[str, set[int]] = {link: set() for link in addresses}
         for sensor, second in located:
             self.select_installation(sensor, second)
+
+    def list_selected(self, sensors: Iterable[SensorInfo]) -> list[SensorInfo]:
+        """Return those of the catalog's installations `sensors` that the stream reads."""
+        return [
+            each
+            for each in sensors
+            if each.link in self.seconds and self._is_selected[self._get_index(each)]
+        ]
+
+    def get_position(self, sensor_id: str) -> int:
+        """Return the next second of a selected sensor."""
+        link, address = self._catalog.get_sort_key(sensor_id)
+        return int(self._seconds[self._current_indices[self._offsets[link] + address]])
 
     def select_installation(self, sensor: SensorInfo, second: int) -> None:
         """Read the sensor from `second` on in the installation `sensor`."""

@@ -29,6 +29,7 @@ from rokstad.protocol.records import (
     StateRecord,
     TimeErrorRange,
 )
+from rokstad.protocol.value_batches import ValueRecord
 from rokstad.series.recoveries import Recovery
 from rokstad.series.register import (
     get_installed_range,
@@ -301,6 +302,22 @@ class LinkSource:
                 delta.has_more |= not self._wait_at_gap(delta, address, stop)
         delta.has_more |= bool(delta.completed)
         return delta, plans, row_count
+
+    def select_early_records(
+        self, records: Iterable[ValueRecord], positions: bytes, blocks: Iterable[Block]
+    ) -> list[ValueRecord]:
+        """Return the `records` of the series that follow a gap after `positions` and `blocks`."""
+        ends = unpack_symbols([positions])[: len(self.sensors)].tolist()
+        for block in blocks:
+            ends[block.stream_id] = block.end
+        return [
+            each
+            for each in records
+            if (address := each.stream_id) < len(ends)
+            and each.end > ends[address] > LATEST
+            and each.start >= self._installation_starts.get(address, MIN_SECOND)
+            and each.end <= self._installation_ends.get(address, MAX_SECOND)
+        ]
 
     def _plan_read(self, delta: LinkDelta, span: Span, *, has_read_quorum: bool) -> SpanPlan | None:
         """Return the readable prefix of `span`, or record in `delta` why it has none."""

@@ -1,5 +1,6 @@
 """Drives the ordered streams of a node's consumers, through changes of the inventory."""
 
+import asyncio
 import math
 import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
@@ -12,6 +13,7 @@ from rokstad.context.node_context import NodeContext
 from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.cursor import Cursor
+from rokstad.delivery.messages import LinkDelta
 from rokstad.delivery.schemas import READING_SCHEMA
 from rokstad.delivery.selection import Catalog
 from rokstad.delivery.serving.polling import OwnerPoller, resolve_latest_positions
@@ -67,14 +69,17 @@ class StreamFollower:
                 for link in stream.links
                 if link in unavailable_links or link not in self._context.owners
             }.union(unresolved_links)
-            readings = stream.apply_deltas({}, RowOptions(schema))
+            readings = pa.RecordBatch.from_pylist([], schema)
             checkpoint = stream.build_checkpoint(unavailable_links)
             yield CheckpointedBatch(readings, checkpoint, stream.count_positions())
             with closing(OwnerPoller(self._context, stream)) as poller, self._count_stream():
                 poller.unavailable_links = unavailable_links
                 heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
                 while catalog is await self._get_catalog():
-                    deltas = await poller.fetch_deltas(heartbeat_at, self._stream_count)
+                    if stream.has_ready_rows:
+                        deltas = await asyncio.sleep(0, dict[str, LinkDelta]())
+                    else:
+                        deltas = await poller.fetch_deltas(heartbeat_at, self._stream_count)
                     if late_links := deltas.keys() & unresolved_links:
                         # The link may have been collected while this node could not reach it.
                         rewind_seconds = math.ceil(time.monotonic() - request_time)
@@ -86,11 +91,18 @@ class StreamFollower:
                         break
                     options = RowOptions(schema, annotations=self._get_annotations())
                     readings = stream.apply_deltas(deltas, options)
-                    if readings.num_rows or time.monotonic() >= heartbeat_at:
+                    if (
+                        readings.num_rows
+                        or stream.has_changed_ranges
+                        or time.monotonic() >= heartbeat_at
+                    ):
                         heartbeat_at = time.monotonic() + _HEARTBEAT_SECONDS
                         checkpoint = stream.build_checkpoint(poller.unavailable_links)
                         yield CheckpointedBatch(readings, checkpoint)
-            cursor = stream.get_cursor()
+            if (cursor := stream.get_cursor()).request_second is None:
+                # A computed sensor that the next inventory adds is to begin now.
+                cursor = replace(cursor, request_second=int(time.time()))
+                request_time = time.monotonic()
 
     @contextmanager
     def _count_stream(self) -> Iterator[None]:

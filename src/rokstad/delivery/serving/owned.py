@@ -4,10 +4,13 @@ import asyncio
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
+from copy import copy
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from rokstad.context.node_context import NodeContext
+from rokstad.delivery.early_records import EarlyRecords
+from rokstad.delivery.entry_source import EntrySource
 from rokstad.delivery.latest import LatestSamples
 from rokstad.delivery.messages import LinkDelta, LinkPoll
 from rokstad.delivery.serving.link_entries import LinkEntries
@@ -30,8 +33,6 @@ from rokstad.series.stored import SpanPlan
 
 # How long a query waits for a silent sensor to report its first sample, in units of max_age.
 _SILENCE_FACTOR = 10
-# The polls that one commit has woken are planned within this time.
-_SHARED_PLAN_SECONDS = 0.2
 
 
 class DriftVerdicts(Protocol):
@@ -44,8 +45,7 @@ class DriftVerdicts(Protocol):
 
 
 class _SharedPlan(NamedTuple):
-    inputs: tuple[int, bool, LinkPoll]
-    deadline: float
+    inputs: tuple[int, bool, bytes, set[int]]
     delta: LinkDelta
     row_count: int
 
@@ -66,6 +66,8 @@ class ServedLink:
     # What else the answer to a poll depended on when `version` was last checked.
     _poll_inputs: tuple[bool, int] | None = None
     _shared_plan: _SharedPlan | None = None
+    _entry_source: EntrySource | None = None
+    early: EarlyRecords = field(default_factory=lambda: EarlyRecords(time.monotonic_ns()))
     # Before the first tick: the nodes' vote on link time, minus the monotonic time.
     _voted_offset: float | None = None
     _sampled_second: int | None = None
@@ -83,23 +85,24 @@ class ServedLink:
 
     def plan_poll(self, poll: LinkPoll, max_rows: int) -> tuple[LinkDelta, list[SpanPlan], int]:
         """Like `LinkSource.plan_poll`. The streams that keep up share one complete answer."""
-        if poll.known_version == self.version:
-            return LinkDelta(is_unchanged=True), [], 0
-        now, shared = time.monotonic(), self._shared_plan
-        inputs = self.version, self.has_read_quorum, poll
+        inputs = self.version, self.has_read_quorum, poll.positions, poll.superseded
         if (
-            shared
-            and now < shared.deadline
+            (shared := self._shared_plan)
             and shared.inputs == inputs
             and shared.row_count < max_rows
         ):
-            shared.delta.link_second = self.estimate_second()
-            return shared.delta, [], shared.row_count
+            return copy(shared.delta), [], shared.row_count
         delta, plans, row_count = self.source.plan_poll(poll, max_rows, has_read_quorum=inputs[1])
-        delta.link_second, delta.version = self.estimate_second(), self.version
         if not (plans or delta.has_more):
-            self._shared_plan = _SharedPlan(inputs, now + _SHARED_PLAN_SECONDS, delta, row_count)
+            self._shared_plan = _SharedPlan(inputs, copy(delta), row_count)
         return delta, plans, row_count
+
+    def get_entry_source(self) -> EntrySource:
+        """Return the source of the newest revision of the entries."""
+        source, revision = self._entry_source, self.entries.revision
+        if source is None or source.revision != revision:
+            source = self._entry_source = EntrySource(self.source, revision)
+        return source
 
     def sample_idle_seconds(self) -> float:
         """Return the time since a call first saw the current link time."""
@@ -153,7 +156,8 @@ class ServedLinks:
         self._entry_listeners: list[Callable[[str], None]] = []
         self._data_plane = data_plane
         self.links: dict[str, ServedLink] = {}
-        self._waiters: dict[str, set[asyncio.Event]] = defaultdict(set)
+        # By link, and by whether they wait only for a crossing, an entry or another owner.
+        self._waiters: dict[tuple[str, bool], set[asyncio.Event]] = defaultdict(set)
         data_plane.add_listener(self.handle_event)
 
     def get_link(self, link: str) -> ServedLink:
@@ -177,7 +181,7 @@ class ServedLinks:
     def publish_entries(self, served: ServedLink) -> None:
         """Announce the commits that have become durable."""
         if served.entries.scan_pages():
-            self._announce_change(served.owned.link)
+            self._announce_change(served.owned.link, is_urgent=True)
             for listener in self._entry_listeners:
                 listener(served.owned.link)
 
@@ -195,14 +199,16 @@ class ServedLinks:
         return self._data_plane.drained_seconds.get(link, MAX_SECOND)
 
     def handle_event(self, event: LinkEvent) -> None:
+        is_urgent = True
         match event:
             case RecordsCommitted() if event.link in self.links:
                 source = self.links[event.link].source
+                is_urgent = self.links[event.link].early.add_records(event.records)
                 if not event.records or event.records[-1] == HAS_ENTRIES_RECORD:
                     self.publish_entries(self.links[event.link])
                 if not event.records:
                     source.scan_summary()
-                elif not source.note_records(event.records):
+                elif not (source.note_records(event.records) or is_urgent):
                     return
             case SensorsEdited() if event.link in self.links:
                 self.links[event.link].source.set_edited_sensors(event.sensors)
@@ -216,13 +222,14 @@ class ServedLinks:
                 self.links.pop(event.link, None)
             case _:
                 return
-        self._announce_change(event.link)
+        self._announce_change(event.link, is_urgent=is_urgent)
 
-    def _announce_change(self, link: str) -> None:
+    def _announce_change(self, link: str, *, is_urgent: bool) -> None:
         if served := self.links.get(link):
             served.version = time.monotonic_ns()
-        for waiter in self._waiters.get(link, ()):
-            waiter.set()
+        for key in {(link, False), (link, is_urgent)}:
+            for waiter in self._waiters.get(key, ()):
+                waiter.set()
 
     def is_unchanged(self, polls: Mapping[str, LinkPoll]) -> bool:
         """Return whether the links of all `polls` are served, and have their known versions."""
@@ -231,13 +238,24 @@ class ServedLinks:
             for link, poll in polls.items()
         )
 
-    async def wait_for_change(self, links: Collection[str], timeout_seconds: float) -> bool:
+    def has_urgent_news(self, polls: Mapping[str, LinkPoll]) -> bool:
+        """Return whether the sender of `polls` is new, or lacks a crossing or an entry."""
+        return any(
+            poll.entry_revision != served.entries.revision
+            or served.early.has_urgent_record(poll.early_sequence or 0)
+            for link, poll in polls.items()
+            if (served := self.links.get(link))
+        )
+
+    async def wait_for_change(
+        self, links: Collection[str], timeout_seconds: float, *, is_urgent: bool = False
+    ) -> bool:
         """Wait until one of `links` changes. Return False after a timeout."""
         waiter = asyncio.Event()
         for link in links:
-            self._waiters[link].add(waiter)
+            self._waiters[link, is_urgent].add(waiter)
         try:
             return await wait_for_event(waiter, timeout_seconds)
         finally:
             for link in links:
-                self._waiters[link].discard(waiter)
+                self._waiters[link, is_urgent].discard(waiter)

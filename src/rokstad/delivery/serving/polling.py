@@ -3,10 +3,11 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import starmap, zip_longest
+from typing import Protocol
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.messages import LinkDelta, LinkPoll, PollRequest
@@ -14,17 +15,20 @@ from rokstad.delivery.serving import calls
 from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MIN_SECOND
 from rokstad.errors import UnavailableError
+from rokstad.protocol.inventory import is_radio_link
 
 # A stream that keeps up polls at most this often, which bounds its CPU cost at any data rate.
 _POLL_INTERVAL_SECONDS = 0.2
 # Half a unit of the archive. A row has about 1 byte in a reply, and 21 bytes in a batch.
-_MAX_POLL_ROWS = 57_600
+MAX_POLL_ROWS = 57_600
 # The streams of a node share this many rows, since a stalled consumer keeps its batch in memory.
 _SHARED_POLL_ROWS = 600_000
 # A batch takes no further reply once it has this many rows.
 _BATCH_ROWS = 32_768
 # Longer than the tick of a link, so that a live link answers before the wait ends.
 _POLL_WAIT_SECONDS = 1.5
+# The period of deferrable polls.
+DEFERRAL_SECONDS = 2
 _POLL_TIMEOUT_SECONDS = 4.0
 # The owners and then the replicas can time out before the client leaves a silent stream.
 _RESOLUTION_TIMEOUT_SECONDS = 1.5
@@ -32,6 +36,17 @@ _RESOLUTION_TIMEOUT_SECONDS = 1.5
 # An urgent commit somewhere in a fleet would otherwise start a second batch in most seconds.
 _COALESCING_SECONDS_PER_POSITION = 1e-5
 _MAX_COALESCING_SECONDS = 0.5
+
+
+class PolledStream(Protocol):
+    """What `OwnerPoller` needs of an `OrderedStream`."""
+
+    @property
+    def links(self) -> Sequence[str]: ...
+
+    def count_positions(self) -> int: ...
+
+    def build_poll(self, link: str) -> LinkPoll: ...
 
 
 @dataclass(frozen=True)
@@ -60,7 +75,7 @@ async def resolve_latest_positions(context: NodeContext, stream: OrderedStream) 
             context, links - ownerless, poll_node, is_partial=True
         )
         ownerless.update(missing)
-        ends |= await fetch_stored_ends(context, missing)
+        ends |= await fetch_stored_ends(context, filter(is_radio_link, missing))
         for link in links & ends.keys():
             stream.resolve_from_ends(link, ends[link])
         for link in ownerless - ends.keys():
@@ -100,9 +115,17 @@ async def fetch_stored_ends(context: NodeContext, links: Iterable[str]) -> dict[
 
 
 class OwnerPoller:
-    """Fetches the deltas of a stream. Polls are sent only when the consumer asks for a batch."""
+    """Fetches the deltas of a stream. Polls are sent only when the consumer asks for a batch.
 
-    def __init__(self, context: NodeContext, stream: OrderedStream) -> None:
+    If `is_deferrable`, an owner answers only every few seconds, and at a crossing or an entry.
+    """
+
+    def __init__(
+        self, context: NodeContext, stream: PolledStream, *, is_deferrable: bool = False
+    ) -> None:
+        self._is_deferrable = is_deferrable
+        # Until this monotonic time no poll waits, since a backlog of one input moves the others.
+        self._catch_up_time = 0.0
         self.unavailable_links: set[str] = set()
         # The owners that have more readings than their last reply held.
         self._backlogged_nodes: set[str] = set()
@@ -133,7 +156,7 @@ class OwnerPoller:
         is_due = not has_backlog or time.monotonic() >= self._next_poll_time
         if is_due:
             self._next_poll_time = time.monotonic() + _POLL_INTERVAL_SECONDS
-        self._send_polls(min(_MAX_POLL_ROWS, _SHARED_POLL_ROWS // stream_count), is_due=is_due)
+        self._send_polls(min(MAX_POLL_ROWS, _SHARED_POLL_ROWS // stream_count), is_due=is_due)
         if self.unavailable_links or not is_due:
             deadline = self._next_poll_time
         tasks = [poll.task for poll in self._polls.values()]
@@ -155,11 +178,19 @@ class OwnerPoller:
         for node, links in groups.items():
             if node not in self._polls and (is_due or node in self._backlogged_nodes):
                 polls = {link: self._stream.build_poll(link) for link in links}
-                request = PollRequest(polls, max_rows, _POLL_WAIT_SECONDS)
+                request = PollRequest(
+                    polls, max_rows, self._get_wait_seconds(), self._is_deferrable
+                )
                 self._polls[node] = _Poll(
                     links, asyncio.create_task(self._poll_node(node, request))
                 )
         self._backlogged_nodes.clear()
+
+    def _get_wait_seconds(self) -> float:
+        if time.monotonic() < self._catch_up_time:
+            return 0.0
+        # Deferred answers then arrive together.
+        return -time.monotonic() % DEFERRAL_SECONDS if self._is_deferrable else _POLL_WAIT_SECONDS
 
     async def _poll_node(self, node: str, request: PollRequest) -> dict[str, LinkDelta]:
         try:
@@ -179,9 +210,11 @@ class OwnerPoller:
                 self.unavailable_links.update(poll.links)
                 self.unavailable_links -= reply.keys()
                 deltas |= reply
-                row_count += sum(
-                    block.end - block.start for delta in reply.values() for block in delta.blocks
-                )
+                for delta in reply.values():
+                    row_count += sum(block.end - block.start for block in delta.blocks)
+                    row_count += sum(len(block.payload) for block in delta.entries)
+                    if delta.changes or (delta.inputs and delta.inputs.has_more):
+                        self._catch_up_time = time.monotonic() + 2 * _POLL_INTERVAL_SECONDS
                 if any(delta.has_more for delta in reply.values()):
                     self._backlogged_nodes.add(node)
         return deltas

@@ -1,7 +1,6 @@
-"""A node's answers to the requests of streams and queries for stored readings."""
+"""A node's answers to the requests of queries for stored readings."""
 
 import asyncio
-import random
 import time
 from functools import partial
 
@@ -10,7 +9,7 @@ from msgspec.structs import replace
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery import reader
 from rokstad.delivery.entry_pages import read_sparse_page
-from rokstad.delivery.messages import LinkDelta, PollRequest, ReadRequest
+from rokstad.delivery.messages import ReadRequest
 from rokstad.delivery.serving import calls
 from rokstad.delivery.serving.owned import ServedLinks
 from rokstad.delivery.serving.read_scheduler import ReadScheduler
@@ -40,7 +39,6 @@ class ReadHandlers:
         self._served = served
         self._stream_workers = stream_workers
         self._scheduler = scheduler
-        calls.POLL.register_handler(context.transport, self._answer_poll)
         calls.READ.register_handler(context.transport, self.answer_read)
         calls.LARGE_READ.register_handler(
             context.transport, partial(self.answer_read, is_large=True)
@@ -59,52 +57,6 @@ class ReadHandlers:
             link: await self._stream_workers.run_function(read_ends, link)
             for link in inventory.keys() & links & set(self._store.get_links())
         }
-
-    async def _answer_poll(self, request: PollRequest) -> dict[str, LinkDelta]:
-        deadline = time.monotonic() + request.wait_seconds
-        if self._served.is_unchanged(request.links):
-            await self._wait_for_commits(request, deadline)
-        deltas, reads = self._plan_poll(request)
-        while not reads and not any(each.blocks or each.completed for each in deltas.values()):
-            if not await self._wait_for_commits(request, deadline):
-                break
-            deltas, reads = self._plan_poll(request)
-        for link, plans in reads.items():
-            try:
-                deltas[link].blocks += await self._stream_workers.run_function(
-                    reader.read_blocks, self._store, link, plans
-                )
-            except UnavailableError:
-                del deltas[link]
-        return deltas
-
-    async def _wait_for_commits(self, request: PollRequest, deadline: float) -> bool:
-        """Return whether a link of `request` has changed by the monotonic time `deadline`."""
-        if not await self._served.wait_for_change(request.links, deadline - time.monotonic()):
-            return False
-        if len(request.links) > 1:
-            await asyncio.sleep(calls.COALESCING_SECONDS)
-        return True
-
-    def _plan_poll(
-        self, request: PollRequest
-    ) -> tuple[dict[str, LinkDelta], dict[str, list[SpanPlan]]]:
-        links = [link for link in request.links if link in self._served.links]
-        random.shuffle(links)  # A link with a long backlog must not always take all the rows.
-        deltas, reads, remaining_rows = {}, {}, request.max_rows
-        for link in links:
-            served = self._served.links[link]
-            if not served.source.accepts_poll(request.links[link], self._context.configuration):
-                continue
-            delta, plans, row_count = served.plan_poll(request.links[link], remaining_rows)
-            deltas[link] = delta
-            remaining_rows -= row_count
-            if plans:
-                reads[link] = plans
-            elif not served.has_quorum and not delta.blocks:
-                # "Nothing new" may be false: another node may own the link by now.
-                del deltas[link]
-        return deltas, reads
 
     async def answer_read(self, request: ReadRequest, *, is_large: bool = False) -> bytes:
         if request.entry_revision is not None:

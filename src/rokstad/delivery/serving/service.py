@@ -29,6 +29,7 @@ from rokstad.delivery.serving.following import StreamFollower
 from rokstad.delivery.serving.gather_handlers import GatherHandlers
 from rokstad.delivery.serving.installation_reports import register_report_handler
 from rokstad.delivery.serving.owned import ServedLinks
+from rokstad.delivery.serving.poll_handler import PollHandler
 from rokstad.delivery.serving.read_handlers import ReadHandlers
 from rokstad.delivery.serving.read_scheduler import MAX_RUNNING_READS, ReadScheduler
 from rokstad.delivery.serving.remote_reads import read_from_owner
@@ -86,6 +87,7 @@ class DeliveryService:
         self._catalog_lock = asyncio.Lock()
         scheduler = ReadScheduler(context, data_plane, self.query_workers, self.large_query_workers)
         read_handlers = ReadHandlers(context, self.served, self.stream_workers, scheduler)
+        PollHandler(context, self.served, self.stream_workers)
         register_report_handler(context, self.served)
         entries = EntryAnswers(context, self.served, self.query_workers)
         gather_handlers = GatherHandlers(
