@@ -57,7 +57,8 @@ def run_feed(
             runs, symbols = [(SENSOR, 0, second_count)], np.zeros(second_count, int)
             readings = build_reading_batch(runs, symbols, RowOptions(schema))
             yield Mock(
-                readings=readings, checkpoint=Mock(cursor=encode_cursor(cursor), waiting_count=0)
+                readings=readings,
+                checkpoint=Mock(cursor=encode_cursor(cursor), waiting_count=0, changed=[]),
             )
             check_service(service)
             task.cancel()

@@ -7,7 +7,8 @@ from typing import Self
 import pyarrow as pa
 
 from rokstad.delivery.times import MIN_SECOND
-from rokstad.notifications.mqtt.messages import PayloadEncoder, format_topic
+from rokstad.delivery.views import Checkpoint
+from rokstad.notifications.mqtt.messages import PayloadEncoder, encode_change, format_topic
 from rokstad.notifications.mqtt.session import MAX_IN_FLIGHT, BrokerError, BrokerSession
 from rokstad.notifications.mqtt.settings import BrokerSettings
 from rokstad.processes import run_concurrently
@@ -68,6 +69,23 @@ class BrokerConnection:
         await run_concurrently(
             *(self._publish_sensors(encoder, remaining) for _ in range(task_count))
         )
+
+    async def publish_changes(
+        self, checkpoint: Checkpoint, sensors: Mapping[str, SensorInfo]
+    ) -> None:
+        """Publish the ranges of `sensors` that `checkpoint` announces as changed."""
+        remaining = (each for each in checkpoint.changed if each.sensor_id in sensors)
+
+        async def publish_ranges() -> None:
+            for changed in remaining:
+                sensor = sensors[changed.sensor_id or ""]
+                payload = encode_change(sensor, changed, checkpoint.revision)
+                await self._session.publish_message(
+                    format_topic(self._topic_prefix, sensor), payload
+                )
+
+        task_count = min(self._max_in_flight, len(checkpoint.changed))
+        await run_concurrently(*(publish_ranges() for _ in range(task_count)))
 
     async def _publish_sensors(
         self, encoder: PayloadEncoder, chains: Iterator[Sequence[SensorInfo]]

@@ -5,6 +5,7 @@ import string
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from datetime import datetime
 from itertools import groupby, pairwise
 from operator import itemgetter
 from urllib.parse import quote
@@ -15,7 +16,7 @@ import pyarrow as pa
 
 from rokstad.delivery.schemas import get_stream_schema
 from rokstad.delivery.times import MAX_SECOND, convert_to_datetime
-from rokstad.delivery.views import convert_to_json_float
+from rokstad.delivery.views import ChangedRange, convert_to_json_float
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.series.register import get_installed_range
@@ -23,7 +24,7 @@ from rokstad.series.register import get_installed_range
 PAYLOAD_VERSION = 1
 MAX_MESSAGE_READINGS = 600
 # The columns that `PayloadEncoder` reads.
-FEED_SCHEMA = get_stream_schema(["is_invalid", "time_error_seconds"])
+FEED_SCHEMA = get_stream_schema(["is_invalid", "error_bound", "time_error_seconds"])
 
 # The longest gap of a slow sensor that a message spans. Its nulls are as large as a header.
 _MAX_GAP_SECONDS = 30
@@ -31,6 +32,8 @@ _MAX_GAP_SECONDS = 30
 _MAX_VALUE_BYTES = 25
 # An upper bound for a payload without its id, unit and values.
 _MAX_FIXED_BYTES = 190
+# An upper bound for the `error_bound` of a computed sensor.
+_MAX_BOUND_BYTES = 40
 _SAFE_PUNCTUATION = "".join(set(string.punctuation) - set("/+#%"))
 
 
@@ -38,6 +41,32 @@ def format_topic(prefix: str, sensor: SensorInfo) -> str:
     """Return PREFIX/DAM/SENSOR. Percent-encoding keeps each name within one topic level."""
     levels = (quote(name, safe=_SAFE_PUNCTUATION) for name in (sensor.dam, sensor.sensor_id))
     return "/".join((prefix, *levels))
+
+
+def encode_change(sensor: SensorInfo, changed: ChangedRange, revision: int) -> bytes:
+    """Return the payload that announces `changed`. It has the fields of readings, and no values."""
+    payload = _build_payload(sensor, changed.start, "changed", [], is_invalid=False)
+    return msgspec.json.encode(payload | {"end": changed.end, "revision": revision})
+
+
+def _build_payload(
+    sensor: SensorInfo,
+    start: datetime | None,
+    state: str,
+    values: list[object],
+    *,
+    is_invalid: bool,
+) -> dict[str, object]:
+    return {
+        "version": PAYLOAD_VERSION,
+        "sensor_id": sensor.sensor_id,
+        "unit": sensor.unit,
+        "interval_seconds": sensor.interval_seconds,
+        "start": start,
+        "state": state,
+        "is_invalid": is_invalid,
+        "values": values,
+    }
 
 
 class PayloadEncoder:
@@ -48,6 +77,7 @@ class PayloadEncoder:
         self._seconds = readings["timestamp"].cast(pa.int64()).to_numpy() // MICROSECONDS
         self._values = readings["value"].to_numpy(zero_copy_only=False)
         self._is_invalid = readings["is_invalid"].to_numpy(zero_copy_only=False)
+        self._bounds = readings["error_bound"].to_numpy(zero_copy_only=False)
         self._time_errors = readings["time_error_seconds"].fill_null(0.0).to_numpy()
         is_gap_state = [each == "no_reading" for each in self._states.dictionary.to_pylist()]
         self._is_gap = np.array(is_gap_state)[self._states.indices.to_numpy()]
@@ -72,7 +102,8 @@ class PayloadEncoder:
         """
         for sensor, runs in groupby(self._split_rows(installations, first_second), itemgetter(0)):
             names = msgspec.json.encode((sensor.sensor_id, sensor.unit))
-            count = (get_max_bytes(sensor) - _MAX_FIXED_BYTES - len(names)) // _MAX_VALUE_BYTES
+            fixed_bytes = _MAX_FIXED_BYTES + len(names) + _MAX_BOUND_BYTES * bool(sensor.formulas)
+            count = (get_max_bytes(sensor) - fixed_bytes) // _MAX_VALUE_BYTES
             count = max(1, min(count, MAX_MESSAGE_READINGS))
             row_ranges: Iterable[range] = map(itemgetter(1), runs)
             if sensor.interval_seconds > 1:
@@ -120,16 +151,12 @@ class PayloadEncoder:
         second, elements = int(self._seconds[start]), values.tolist()
         for offset in np.flatnonzero(np.isinf(values)):
             elements[offset] = convert_to_json_float(values[offset])
-        payload = {
-            "version": PAYLOAD_VERSION,
-            "sensor_id": sensor.sensor_id,
-            "unit": sensor.unit,
-            "interval_seconds": sensor.interval_seconds,
-            "start": convert_to_datetime(second),
-            "state": self._states[start].as_py(),
-            "is_invalid": bool(self._is_invalid[start]),
-            "values": elements,
-        }
+        state, is_invalid = self._states[start].as_py(), bool(self._is_invalid[start])
+        payload = _build_payload(
+            sensor, convert_to_datetime(second), state, elements, is_invalid=is_invalid
+        )
+        if sensor.formulas and state in ("ok", "uncertain"):
+            payload["error_bound"] = float(np.fmax.reduce(self._bounds[start:end]))
         if time_error := self._time_errors[start]:
             payload["time_error_seconds"] = convert_to_json_float(float(time_error))
         return msgspec.json.encode(payload), range(second, second + len(elements))

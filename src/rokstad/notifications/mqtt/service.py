@@ -155,7 +155,8 @@ class MqttService:
             return Cursor(selection, start)
         # Resolved now, since LATEST would move with each failover or failed connection.
         catalog = await self._delivery.get_catalog()
-        sensors = catalog.select_installations(selection)
+        # A live cursor begins each computed sensor at its newest row.
+        sensors = [each for each in catalog.select_installations(selection) if not each.formulas]
         addresses = group_addresses(sensors)
         request = GatherRequest({link: addresses.pop(link)} if link in addresses else {})
         latest = await calls.gather_from_owners(self._context, calls.LATEST, request)
@@ -169,7 +170,7 @@ class MqttService:
             for sensor in sensors
             if (end := ends.get((sensor.link, sensor.address), MIN_SECOND)) > MIN_SECOND
         }
-        return Cursor(selection, MIN_SECOND, catalog.generation, sensors=positions)
+        return Cursor(selection, MIN_SECOND, catalog.generation, sensors=positions, is_live=True)
 
     def _estimate_stored_seconds(self, settings: FeedSettings) -> int:
         """Return the most by which an on-time series can have grown since the feed began."""
@@ -198,8 +199,10 @@ class MqttService:
                     batch.checkpoint.waiting_count,
                 )
                 status.is_waiting = 2 * waiting_count > len(catalog.links[owned.link])
-                if batch.readings.num_rows:
+                if batch.readings.num_rows or batch.checkpoint.changed:
                     sensors = {sensor.sensor_id: sensor for sensor in catalog.links[owned.link]}
+                    await connection.publish_changes(batch.checkpoint, sensors)
+                if batch.readings.num_rows:
                     await connection.publish_readings(batch.readings, sensors, catalog.chains)
                     status.take_progress(connection)
                     end = int(pc.max(batch.readings["timestamp"]).as_py().timestamp()) + 1
