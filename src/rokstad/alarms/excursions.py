@@ -8,6 +8,7 @@ import numpy as np
 
 from rokstad.alarms.boundaries import Boundary
 from rokstad.alarms.model import Estimate, Sample, Trigger
+from rokstad.alarms.triggers import HYSTERESIS_BOUNDS
 from rokstad.arrays import BoolArray, FloatArray
 
 
@@ -32,11 +33,23 @@ class Signal(NamedTuple):
     is_decisive: BoolArray
 
 
-def classify_values(trigger: Trigger, start: int, values: FloatArray) -> Signal:
-    """Compare `values` with the limit of `trigger`. NaN neither raises nor clears."""
+def classify_values(
+    trigger: Trigger, start: int, values: FloatArray, bounds: FloatArray | None = None
+) -> Signal:
+    """Compare `values` with the limit of `trigger`. NaN neither raises nor clears.
+
+    A computed value raises if the limit is within its bound. Like the default hysteresis of a
+    radio sensor, it clears at `HYSTERESIS_BOUNDS` bounds from the limit, or near 0.
+    """
     levels = trigger.compute_level(values)
+    clear_level: FloatArray | float = trigger.clear_level
+    if bounds is not None:
+        max_margin = trigger.raise_level / 4 if trigger.raise_level > 0 else np.inf
+        margins = np.minimum((HYSTERESIS_BOUNDS - 1) * bounds, max_margin)
+        levels = levels + bounds
+        clear_level = np.minimum(clear_level + bounds, trigger.raise_level - margins)
     is_raising = levels >= trigger.raise_level
-    return Signal(start, values, is_raising, is_raising | (levels < trigger.clear_level))
+    return Signal(start, values, is_raising, is_raising | (levels < clear_level))
 
 
 def find_boundary(signal: Signal) -> Boundary | None:

@@ -12,6 +12,7 @@ from rokstad.alarms.rules import SEVERITY_RANKS
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.triggers import list_triggers, select_triggers
 from rokstad.arrays import FloatArray
+from rokstad.protocol.inventory import has_radio
 from rokstad.protocol.ranges import find_gaps
 from rokstad.series.register import find_installation, get_installed_range, has_ended
 
@@ -92,6 +93,7 @@ class HealthEvaluator:
         self._no_data_triggers = {
             address: self._extend_timeout(trigger, self._intervals[address])
             for address, trigger in select_triggers(update.triggers, "no_data").items()
+            if has_radio(update.sensors[address])
         }
         # A link is not silent before any of its current series begins.
         self._service_start = min(

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import attrgetter
 
+import numpy as np
 from msgspec.structs import replace
 
 from rokstad.alarms.conditions import AlarmCondition, apply_conditions
@@ -17,6 +18,7 @@ from rokstad.alarms.screening import RecordScreen
 from rokstad.alarms.state_transfers import SeriesTransfers
 from rokstad.alarms.triggers import compute_critical_indices
 from rokstad.alarms.values import ValueEvaluator
+from rokstad.arrays import FloatArray
 from rokstad.codec.packing import unpack_symbols
 from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.records import Envelope, NewestReading, SymbolRecord
@@ -69,14 +71,14 @@ class LinkMonitor:
 
         `series_starts` has the first timestamp of each address for which it is known.
         """
-        self._sensors, self._triggers = update.sensors, update.triggers
+        self._sensors, self.triggers = update.sensors, update.triggers
         # The limits whose crossing each sensor reports at once, by address.
-        self.critical_indices = compute_critical_indices(self._sensors, self._triggers)
+        self.critical_indices = compute_critical_indices(self._sensors, self.triggers)
         second = self._estimate_second(update, now)
         update.apply_to_state(series_starts, second=second, now=now)
         self._update, self._stored = update, StoredRanges(series_starts, self._covered, self._lost)
-        self._values = ValueEvaluator(update, self._stored)
-        self.transfers = SeriesTransfers(update, self._stored, self._values, self._max_age)
+        self.values = ValueEvaluator(update, self._stored)
+        self.transfers = SeriesTransfers(update, self._stored, self.values, self._max_age)
         self._health.apply_update(update, second=second, now=now)
         self._change_seconds = list_boundaries(self._sensors)
         self._ending_addresses = {each.address for each in self._sensors if has_end(each)}
@@ -99,7 +101,7 @@ class LinkMonitor:
         for address, ranges in covered.items():
             gaps = find_gaps(self._progress.evaluated.get(address, ()), MIN_SECOND, MAX_SECOND)
             pending = intersect_ranges(ranges, gaps)
-            if pairing := self._values.pairings.get(address):
+            if pairing := self.values.pairings.get(address):
                 for start, end in pairing.find_uncompared_ranges(covered):
                     add_range(pending, start, end)
             for start, end in pending:
@@ -116,18 +118,18 @@ class LinkMonitor:
                 ranges = self._update.get_ranges(address, condition)
                 is_pending = ranges and runs[-1].end == ranges[-1][1]
                 if is_pending and not self._state.table.is_active(address, condition):
-                    trigger = self._triggers[address][condition]
+                    trigger = self.triggers[address][condition]
                     start = runs[-1].end - trigger.persistence_seconds - trigger.window_seconds
                     starts[address] = min(start, starts.get(address, start))
         return starts
 
     def find_history_ranges(self, records: Iterable[ValueRecord]) -> Iterator[SensorRange]:
         """Yield the stored ranges with which rate-of-change rules compare `records`."""
-        for block in map(_get_readings, records) if self._values.rate_triggers else ():
-            if self._values.is_steady(block):
+        for block in map(_get_readings, records) if self.values.rate_triggers else ():
+            if self.values.is_steady(block):
                 continue
             for sensor in self._update.series[block.stream_id]:
-                pairing = self._values.pairings.get(sensor.address)
+                pairing = self.values.pairings.get(sensor.address)
                 if pairing and sensor.address >= block.stream_id:
                     yield from pairing.find_history_ranges(block)
 
@@ -137,12 +139,14 @@ class LinkMonitor:
         history_blocks: Sequence[SymbolRecord] = (),
         *,
         now: float,
+        bounds: Mapping[SymbolRecord, FloatArray | None] | None = None,
     ) -> None:
         """Evaluate the new seconds of `records`, which may overlap and come in any order.
 
-        `history_blocks` must cover the stored part of `find_history_ranges(records)`.
+        `history_blocks` must cover the stored part of `find_history_ranges(records)`. `bounds` has
+        the error bounds of each record of computed values.
         """
-        self._values.join_runs(now=now)
+        self.values.join_runs(now=now)
         if not records:
             return
         blocks = sorted(map(_get_readings, records), key=attrgetter("end"))
@@ -153,32 +157,37 @@ class LinkMonitor:
                 self._alert_seconds[each.stream_id] = each.start
             elif find_gaps(evaluated.get(each.stream_id, ()), each.start, each.end):
                 newest_readings.append(each)
-        rate_triggers = self._values.rate_triggers
-        unsteady_addresses = self._values.skip_steady_blocks(blocks) if rate_triggers else set()
+        rate_triggers = self.values.rate_triggers
+        unsteady_addresses = self.values.skip_steady_blocks(blocks) if rate_triggers else set()
         error_bounds = [self._sensors[each.stream_id].error_bound for each in blocks]
-        self.evaluate_batch(decode_blocks(blocks, error_bounds), now=now)
+        batch = decode_blocks(blocks, error_bounds)
+        if bounds:
+            columns = ((bounds.get(each), each.end - each.start) for each in blocks)
+            parts = [np.zeros(size) if column is None else column for column, size in columns]
+            batch = batch._replace(bounds=np.concatenate(parts))
+        self.evaluate_batch(batch, now=now)
         if unsteady_addresses:
             history = BlockHistory([*history_blocks, *blocks], self._sensors)
             unsteady_addresses.update(each.stream_id for each in history_blocks)
             for address in sorted(rate_triggers.keys() & unsteady_addresses):
-                self._values.evaluate_changes(address, history, now=now)
+                self.values.evaluate_changes(address, history, now=now)
         envelopes = [each for each in records if type(each) is Envelope]
         for envelope in sorted(envelopes, key=attrgetter("end")):
-            self._values.evaluate_envelope(envelope, now=now)
+            self.values.evaluate_envelope(envelope, now=now)
         self._attach_readings(blocks, sequence)
         self._replace_newest_readings(newest_readings, blocks)
         self._retain_newest_readings(newest_readings, blocks)
         self._update_service(max(blocks[-1].end, self._update.second), now)
         if (second := blocks[-1].end) >= self._settling_second:
             self._settling_second = second + _SETTLING_INTERVAL_SECONDS
-            self._values.settle_lost_ranges(second - _SETTLED_SECONDS)
+            self.values.settle_lost_ranges(second - _SETTLED_SECONDS)
 
     def evaluate_batch(self, batch: ValueBatch, *, now: float) -> None:
         """Check the validity, the limits and the silence in the new seconds of `batch`.
 
         Its indices are addresses, and its runs are in the order of their ends.
         """
-        abnormal_addresses = self._values.find_abnormal_addresses(batch)
+        abnormal_addresses = self.values.find_abnormal_addresses(batch)
         progress, health = self._progress, self._health
         special_addresses = abnormal_addresses.union(
             progress.silent_since, progress.return_seconds, self._moved_addresses
@@ -191,7 +200,7 @@ class LinkMonitor:
                 address not in special_addresses
                 and evaluated
                 and evaluated[-1][1] == run_start
-                and (not has_boundaries or self._values.is_clear_at_end(address))
+                and (not has_boundaries or self.values.is_clear_at_end(address))
             ):
                 evaluated[-1] = evaluated[-1][0], run_end
                 health.observe_delivery()
@@ -200,7 +209,8 @@ class LinkMonitor:
             for start, end in find_gaps(evaluated, run_start, run_end):
                 add_range(evaluated, start, end)
                 health.observe_delivery()
-                values = batch.values[offset + start - run_start : offset + end - run_start]
+                rows = slice(offset + start - run_start, offset + end - run_start)
+                values = batch.values[rows]
                 self.transfers.observe_values(address, values)
                 if end > previous_end and math.isnan(values[-1]):
                     progress.silent_since.setdefault(address, previous_end)
@@ -211,14 +221,15 @@ class LinkMonitor:
                 ):
                     health.observe_values(address, start, values, now=now)
                 if has_boundaries or address in abnormal_addresses:
-                    self._values.evaluate_readings(address, start, values, now=now)
+                    bounds = None if batch.bounds is None else batch.bounds[rows]
+                    self.values.evaluate_readings(address, start, values, bounds, now=now)
 
     def create_screen(self) -> RecordScreen:
         """Return the screen that is valid until the next call of any other method."""
         if self._health.is_link_alarmed():
             return RecordScreen()
-        watched_addresses = self._values.find_watched_addresses() | self._ending_addresses
-        return RecordScreen(self._values.symbol_ranges, watched_addresses, self._values.is_late)
+        watched_addresses = self.values.find_watched_addresses() | self._ending_addresses
+        return RecordScreen(self.values.symbol_ranges, watched_addresses, self.values.is_late)
 
     def get_timeout_second(self) -> float:
         """Return a link time before which `check_timeouts` raises nothing, and begins nothing."""
@@ -231,7 +242,7 @@ class LinkMonitor:
         """Make the alarms of `condition` equal to `alarm_conditions`. See `apply_conditions`."""
         return apply_conditions(
             self._state,
-            self._triggers,
+            self.triggers,
             condition,
             alarm_conditions,
             now=now,
@@ -319,13 +330,13 @@ class LinkMonitor:
             if newest_seconds.get(each.stream_id) in ends:
                 del newest_seconds[each.stream_id]
             is_kept = is_stored or each.second in ends
-            if not is_kept and self._values.is_independent(each.stream_id):
+            if not is_kept and self.values.is_independent(each.stream_id):
                 self._progress.replace_newest_reading(each.stream_id, each.second)
 
     def _list_estimate_ends(self, address: int) -> list[int]:
         return [
             estimate.end
-            for trigger in self._values.limits.get(address, ())
+            for trigger in self.values.limits.get(address, ())
             for alarm in self._state.table.list_alarms(address, trigger.condition)
             for estimate in alarm.estimates
         ]
@@ -335,7 +346,7 @@ class LinkMonitor:
     ) -> None:
         """Keep each of `readings` for as long as it is at an end of an evaluated range."""
         retained = self._progress.newest_readings
-        for each in readings if self._values.limits or self._values.rate_triggers else ():
+        for each in readings if self.values.limits or self.values.rate_triggers else ():
             retained.setdefault(each.stream_id, []).append(each)
         for address in retained.keys() & {each.stream_id for each in records} if retained else ():
             ranges = self._progress.evaluated[address]

@@ -1,13 +1,13 @@
 """What a change of the rules does to the sensors of a fleet, and whether they can resolve it."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
 from rokstad.alarms.model import Condition, Trigger
 from rokstad.alarms.rules import LIMIT_LABELS, Rule, Severity, find_matched_scopes
-from rokstad.alarms.triggers import TriggerResolver, Triggers
+from rokstad.alarms.triggers import TriggerResolver, Triggers, make_exact
 from rokstad.codec.quantizer import compute_step
 from rokstad.errors import InvalidFieldError
 from rokstad.protocol.inventory import SensorInfo
@@ -49,6 +49,8 @@ class LimitChange:
     sensor_count: int
     sensors: list[str]
     message: str
+    # For a critical limit of computed sensors that no gauge reports at once: how late it raises.
+    delay: str = ""
 
 
 def create_limit_view(trigger: Trigger) -> LimitView:
@@ -71,7 +73,8 @@ def group_sensors(
     groups: dict[object, list[SensorInfo]] = defaultdict(list)
     for each in sensors:
         scope = each.sensor_id in named_ids and each.sensor_id, each.kind, each.link, each.dam
-        groups[scope, each.error_bound, each.interval_seconds, has_ended(each, second)].append(each)
+        scale = each.error_bound, each.interval_seconds, bool(each.formulas)
+        groups[scope, scale, has_ended(each, second)].append(each)
     return list(groups.values())
 
 
@@ -80,6 +83,7 @@ def check_rule_change(
     new_rules: Sequence[Rule],
     sensors: Iterable[SensorInfo],
     second: int = MAX_SECOND,
+    describe_delay: Callable[[SensorInfo, Trigger], str] = lambda _sensor, _trigger: "",
 ) -> list[LimitChange]:
     """Return the changes for the `sensors` that have not ended by `second`, losses first.
 
@@ -89,11 +93,10 @@ def check_rule_change(
     changed_rules = set(old_rules) ^ set(new_rules)
     _validate_selectors([rule for rule in new_rules if rule in changed_rules], groups)
     old_resolver, new_resolver = TriggerResolver(old_rules), TriggerResolver(new_rules)
-    changes: dict[tuple[Condition, LimitView | None, LimitView | None], list[str]] = defaultdict(
-        list
-    )
+    changes: dict[tuple[Condition, LimitView | None, LimitView | None, str], list[str]]
+    changes = defaultdict(list)
     for group in (group for group in groups if not has_ended(group[0], second)):
-        sensor = group[0]
+        sensor = make_exact(group[0])
         if old_resolver.find_effective_rules(sensor) == new_resolver.find_effective_rules(sensor):
             continue
         old, new = old_resolver.get_triggers(sensor), new_resolver.get_triggers(sensor)
@@ -106,11 +109,15 @@ def check_rule_change(
                 create_limit_view(each[condition]) if condition in each else None
                 for each in (old, new)
             )
-            if before != after:
-                changes[condition, before, after] += [each.sensor_id for each in group]
+            can_be_late = sensor.formulas and after and condition in ("low_low", "high_high")
+            for each in group if before != after else ():
+                delay = describe_delay(each, new[condition]) if can_be_late else ""
+                changes[condition, before, after, delay].append(each.sensor_id)
     changes = {key: list(dict.fromkeys(ids)) for key, ids in changes.items()}
     result = [
-        LimitChange(*key, len(ids), ids[:_MAX_NAMED_SENSORS], _describe_change(*key, len(ids)))
+        LimitChange(
+            *key[:3], len(ids), ids[:_MAX_NAMED_SENSORS], _describe_change(*key, len(ids)), key[3]
+        )
         for key, ids in changes.items()
     ]
     return sorted(result, key=lambda change: (change.new is not None, -change.sensor_count))
@@ -175,12 +182,17 @@ def _name_limit(trigger: Trigger) -> str:
 
 
 def _describe_change(
-    condition: Condition, old: LimitView | None, new: LimitView | None, sensor_count: int
+    condition: Condition,
+    old: LimitView | None,
+    new: LimitView | None,
+    delay: str,
+    sensor_count: int,
 ) -> str:
     verb = "change" if old and new else "lose" if old else "gain"
     subject = f"1 sensor {verb}s" if sensor_count == 1 else f"{sensor_count:,} sensors {verb}"
     values = " to ".join(_describe_limit(condition, each) for each in (old, new) if each)
-    return f"{subject} the {_CONDITION_LABELS[condition]} {'from ' if old and new else ''}{values}"
+    text = f"{subject} the {_CONDITION_LABELS[condition]} {'from ' if old and new else ''}{values}"
+    return f"{text}; {delay}" if delay else text
 
 
 def _describe_limit(condition: Condition, limit: LimitView) -> str:

@@ -17,6 +17,7 @@ from rokstad.alarms.state import ComparedRanges, LinkAlarmState
 from rokstad.alarms.triggers import (
     list_triggers,
     list_value_triggers,
+    make_exact,
     resolve_link_triggers,
     select_triggers,
 )
@@ -42,7 +43,7 @@ class RuleUpdate:
     def __init__(
         self, state: LinkAlarmState, sensors: Sequence[SensorInfo], rules: Sequence[Rule]
     ) -> None:
-        self.state, self.sensors, self.rules = state, tuple(sensors), rules
+        self.state, self.sensors, self.rules = state, tuple(map(make_exact, sensors)), rules
         self._progress, self._table = state.progress, state.table
         self.series = index_series(self.sensors)
         seconds = state.progress.service_second, state.progress.newest_end

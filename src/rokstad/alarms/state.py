@@ -97,6 +97,10 @@ class Progress(msgspec.Struct, array_like=True):
     forgotten_ends: dict[int, int] = {}
     # The (valid_min, valid_max) of the addresses that have one. None before the first update.
     valid_ranges: dict[int, tuple[float | None, float | None]] | None = None
+    # On a link without a radio: the revisions that the evaluated rows have, of the entries on each
+    # link of their inputs, and of the register.
+    entry_revisions: dict[str, int] = {}
+    register_revision: int | None = None
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""

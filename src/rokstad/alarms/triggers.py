@@ -20,9 +20,16 @@ from rokstad.alarms.rules import (
     RuleIndex,
     Severity,
 )
-from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, quantize_values, reconstruct_values
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.codec.quantizer import (
+    INDEX_LIMIT,
+    MIN_ERROR_BOUND,
+    compute_step,
+    quantize_values,
+    reconstruct_values,
+)
+from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.rates import Limits
+from rokstad.protocol.validity import ERROR_CODES
 from rokstad.series.continuity import index_series
 from rokstad.series.register import find_installation
 from rokstad.storage.coverage import MIN_SECOND
@@ -36,7 +43,10 @@ VALUE_CONDITIONS: tuple[Condition, ...] = (
     "rate_of_change",
 )
 # The default hysteresis in error bounds: two steps, so that noise of one step cannot clear.
-_HYSTERESIS_BOUNDS = 4
+HYSTERESIS_BOUNDS = 4
+
+# The value with which a formula that has no result for valid inputs raises `invalid_value`.
+FORMULA_ERROR = ERROR_CODES[-1]
 
 Triggers = Mapping[Condition, Trigger]
 # Keyed by address.
@@ -71,6 +81,11 @@ class TriggerResolver:
     def get_triggers(self, sensor: SensorInfo) -> Triggers:
         """Return the conditions that the rules put in force for `sensor`."""
         rules = self.find_effective_rules(sensor)
+        if not has_radio(sensor):
+            # Only entries with an interval can be overdue. A silent input has its own alarm.
+            has_schedule = sensor.interval_seconds > 1 and not sensor.formulas
+            types = LimitRule | RateOfChangeRule | (NoDataRule if has_schedule else LimitRule)
+            sensor, rules = make_exact(sensor), [each for each in rules if isinstance(each, types)]
         key = (sensor.error_bound, sensor.interval_seconds, *rules)
         if key not in self._triggers:
             triggers = _create_limit_triggers(self.find_limit_origins(sensor), sensor.error_bound)
@@ -79,6 +94,15 @@ class TriggerResolver:
                     triggers.append(_create_trigger(rule, sensor))
             self._triggers[key] = {trigger.condition: trigger for trigger in triggers}
         return self._triggers[key]
+
+
+def make_exact(sensor: SensorInfo) -> SensorInfo:
+    """Return `sensor`, with a quantizer that keeps its values if they are entered or computed."""
+    if has_radio(sensor):
+        return sensor
+    if sensor.formulas:  # The formula checks the valid range.
+        sensor = msgspec.structs.replace(sensor, valid_min=None, valid_max=None)
+    return msgspec.structs.replace(sensor, error_bound=MIN_ERROR_BOUND)
 
 
 def resolve_link_triggers(
@@ -125,18 +149,22 @@ def list_value_triggers(triggers: Triggers) -> list[Trigger]:
 def compute_critical_indices(sensors: Sequence[SensorInfo], triggers: LinkTriggers) -> list[Limits]:
     """Return the quantizer indices of each address's LL and HH, or None where it has none.
 
-    A sample whose index equals or lies beyond one of them raises that limit. A limit outside the
-    quantizer's range gives the index `INDEX_LIMIT - 1`, with the limit's sign.
+    A sample whose index equals or lies beyond one of them raises that limit.
     """
 
     def compute_index(sensor: SensorInfo, condition: Condition) -> int | None:
         trigger = triggers[sensor.address].get(condition)
         if trigger is None or trigger.limit is None:
             return None
-        index = trigger.limit / compute_step(sensor.error_bound)
-        return round(min(max(index, 1 - INDEX_LIMIT), INDEX_LIMIT - 1))
+        return compute_limit_index(sensor, trigger.limit)
 
     return [(compute_index(each, "low_low"), compute_index(each, "high_high")) for each in sensors]
+
+
+def compute_limit_index(sensor: SensorInfo, limit: float) -> int:
+    """Return the quantizer index of `limit`, or outside its range the last one on that side."""
+    index = limit / compute_step(sensor.error_bound)
+    return round(min(max(index, 1 - INDEX_LIMIT), INDEX_LIMIT - 1))
 
 
 def find_normal_range(limits: Mapping[LimitName, float]) -> tuple[float, float]:
@@ -162,7 +190,7 @@ def _create_limit_triggers(origins: dict[LimitName, LimitRule], bound: float) ->
         if hysteresis is None:
             # The middle of the normal range clears, as does 0, below which a flow cannot fall.
             distance = min(upper - lower, level if level > 0 else math.inf)
-            hysteresis = max(min(_HYSTERESIS_BOUNDS * bound, distance / 4), 0.0)
+            hysteresis = max(min(HYSTERESIS_BOUNDS * bound, distance / 4), 0.0)
         # Quantization is monotonic and symmetric, so no sample beyond the limit is delivered lower.
         delivered = reconstruct_values(quantize_values(np.array([level]), bound), bound).item()
         severity: Severity = "warning" if name in ("low", "high") else "critical"

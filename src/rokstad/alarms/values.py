@@ -29,12 +29,24 @@ from rokstad.alarms.persistence import (
 from rokstad.alarms.recent_extremes import RecentExtremes
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.screening import compute_symbol_range
-from rokstad.alarms.triggers import VALUE_CONDITIONS, list_value_triggers, select_triggers
+from rokstad.alarms.triggers import (
+    HYSTERESIS_BOUNDS,
+    VALUE_CONDITIONS,
+    list_value_triggers,
+    select_triggers,
+)
 from rokstad.arrays import BoolArray, FloatArray
 from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, reconstruct_values
-from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range, add_range, add_ranges, find_gaps, subtract_ranges
+from rokstad.protocol.inventory import SensorInfo, has_radio
+from rokstad.protocol.ranges import (
+    Range,
+    add_range,
+    add_ranges,
+    find_gaps,
+    subtract_ranges,
+)
 from rokstad.protocol.records import Block, Envelope, SymbolRecord
+from rokstad.protocol.seconds import MIN_SECOND
 from rokstad.protocol.validity import get_validity
 from rokstad.protocol.value_batches import ValueBatch, ValueRecord
 from rokstad.series.continuity import StoredRanges
@@ -74,6 +86,7 @@ class ValueEvaluator:
             if len(self._series[address]) == 1
             and address not in update.state.predecessors
             and sensors[address].interval_seconds == 1
+            and has_radio(sensors[address])
         }
         self._paired_addresses = self.rate_triggers.keys() - self._recent_extremes.keys()
         # See `RecordScreen`.
@@ -123,7 +136,11 @@ class ValueEvaluator:
     def find_abnormal_addresses(self, batch: ValueBatch) -> set[int]:
         """Return a superset of the addresses at which `batch` matters without a boundary."""
         ranges = self._normal_ranges
-        extremes = zip(batch.indices, batch.compute_extremes(), strict=True)
+        rows = batch.compute_extremes()
+        if batch.bounds is not None:
+            margins = HYSTERESIS_BOUNDS * np.fmax.reduceat(batch.bounds, batch.offsets)
+            rows = (np.array(rows) + np.outer(np.nan_to_num(margins), (-1, 1, 0))).tolist()
+        extremes = zip(batch.indices, rows, strict=True)
         addresses = {
             address
             for address, (minimum, maximum, nan_count) in extremes
@@ -172,7 +189,13 @@ class ValueEvaluator:
         )
 
     def evaluate_readings(
-        self, address: int, start: int, values: FloatArray, *, now: float
+        self,
+        address: int,
+        start: int,
+        values: FloatArray,
+        bounds: FloatArray | None = None,
+        *,
+        now: float,
     ) -> None:
         """Check the validity and the limits of `values`, which have just become evaluated."""
         is_invalid = get_validity(self._sensors[address]).find_invalid(values)
@@ -189,7 +212,7 @@ class ValueEvaluator:
             self._evaluate_validity(address, start, values, is_invalid, now)
             values = np.where(is_invalid, np.nan, values)
         for trigger in self.limits.get(address, ()):
-            signal = self._classify_values(address, trigger, start, values)
+            signal = self._classify_values(address, trigger, start, values, bounds)
             self._apply_signal(address, trigger, signal, now)
 
     def evaluate_envelope(self, envelope: Envelope, *, now: float) -> None:
@@ -283,11 +306,58 @@ class ValueEvaluator:
                 ranges = self._update.merge_ranges(address, condition)
                 runs[:] = [run for run in runs if find_gaps(ranges, run.start - 1, run.end + 1)]
 
+    def skip_seconds(self, address: int, end: int) -> None:
+        """Count all seconds before `end` as evaluated. Those that were not have no sample."""
+        progress = self._progress
+        evaluated, compared = (
+            progress.evaluated.setdefault(address, []),
+            progress.compared.get(address),
+        )
+        if evaluated and end <= evaluated[0][1]:
+            return
+        gap_ends = dict(find_gaps(evaluated, MIN_SECOND, end))
+        for ranges in (evaluated, compared.ranges) if compared else (evaluated,):
+            for gap in find_gaps(ranges, MIN_SECOND, end):
+                progress.fill_gap(address, ranges, gap)
+        for runs in progress.runs.get(self._series[address][-1].address, {}).values():
+            extended = (replace(run, end=gap_ends.get(run.end, run.end)) for run in runs)
+            runs[:] = [run for run in extended if find_gaps(evaluated, run.start - 1, run.end + 1)]
+
+    def rewind_series(self, address: int, second: int) -> None:
+        """Evaluate the seconds from `second` on again, and no earlier one. Alarms continue."""
+        progress = self._progress
+        compared = progress.compared.get(address)
+        for table in (
+            progress.boundaries,
+            progress.silent_since,
+            progress.newest_seconds,
+            progress.newest_readings,
+        ):
+            table.pop(address, None)
+        progress.runs.get(self._series[address][-1].address, {}).clear()
+        for ranges in (progress.evaluated[address], *([compared.ranges] if compared else ())):
+            ranges[:] = [(MIN_SECOND, second)] if second > MIN_SECOND else []
+        if second == MIN_SECOND:
+            del progress.evaluated[address]
+            return
+        for condition in self._table.active_conditions.get(address, ()):
+            alarm = self._table.find_active_alarm(address, condition)
+            if alarm and alarm.last_raise.value is not None:
+                boundaries = RangeBoundaries(
+                    by_start={MIN_SECOND: Boundary(alarm.last_raise, True)}
+                )
+                progress.boundaries.setdefault(address, {})[condition] = boundaries
+
     def _classify_values(
-        self, address: int, trigger: Trigger, start: int, values: FloatArray
+        self,
+        address: int,
+        trigger: Trigger,
+        start: int,
+        values: FloatArray,
+        bounds: FloatArray | None = None,
     ) -> Signal:
         """A reading from before its limit was loosened clears only if it clears the former too."""
-        signal = classify_values(trigger, start, values)
+        signal = classify_values(trigger, start, values, bounds)
         if former := self._progress.former_clear_levels.get(address, {}).get(trigger.condition):
             part = slice(max(former[0] - start, 0))
             is_clearing = trigger.compute_level(values[part]) < former[1]
@@ -304,7 +374,7 @@ class ValueEvaluator:
         self, address: int, start: int, values: FloatArray, is_invalid: BoolArray, now: float
     ) -> None:
         """An invalid value may be real, so it is as severe as the limits that it passes."""
-        is_critical = any(
+        is_critical = not self._sensors[address].formulas and any(
             limit.severity == "critical"
             and classify_values(limit, start, values).is_raising[is_invalid].any()
             for limit in self.limits.get(address, ())

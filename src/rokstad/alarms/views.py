@@ -10,10 +10,11 @@ import msgspec
 
 from rokstad.alarms.model import LINK_ADDRESS, Alarm, AlarmEvent, Condition, EventType
 from rokstad.alarms.rules import LIMIT_LABELS, Severity
+from rokstad.alarms.triggers import FORMULA_ERROR
 from rokstad.codec.quantizer import compute_decimal_count
 from rokstad.configuration.actions import OperatorAction
 from rokstad.delivery.views import JsonFloat, convert_to_json_float
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.series.time_errors import convert_time_error, format_time_error
 
 
@@ -163,8 +164,8 @@ def create_alarm_view(alarm: Alarm, sensors: Sequence[SensorInfo]) -> AlarmView:
         cleared_at=None if alarm.cleared_at is None else _convert_time(alarm.cleared_at),
         occurrence_count=alarm.occurrence_count,
         limit=alarm.trigger.limit,
-        value=convert_to_json_float(alarm.last_raise.value),
-        peak_value=convert_to_json_float(alarm.peak.value),
+        value=_convert_value(alarm.last_raise.value, sensor),
+        peak_value=_convert_value(alarm.peak.value, sensor),
         peak_at=None if alarm.peak.value is None else _convert_time(alarm.peak.second),
         acknowledged_by=acknowledgement.user if acknowledgement else None,
         acknowledged_at=_convert_time(acknowledgement.wall_time) if acknowledgement else None,
@@ -184,6 +185,7 @@ def create_event_view(event: AlarmEvent, sensors: Sequence[SensorInfo]) -> Event
     """Return the view of `event`. `sensors` is its link's inventory, indexed by address."""
     alarm = create_alarm_view(event.alarm, sensors)
     response = event.alarm.acknowledgement if event.type == "acknowledged" else event.response
+    sensor = None if event.alarm.address == LINK_ADDRESS else sensors[event.alarm.address]
     shelf = event.alarm.shelf if event.type == "shelved" else None
     return EventView(
         id=event.id,
@@ -191,7 +193,7 @@ def create_event_view(event: AlarmEvent, sensors: Sequence[SensorInfo]) -> Event
         type=event.type,
         recorded_at=_convert_time(event.wall_time),
         sampled_at=_convert_time(event.sample.second) if event.sample else None,
-        value=convert_to_json_float(event.sample.value) if event.sample else None,
+        value=_convert_value(event.sample.value, sensor) if event.sample else None,
         alarm=alarm,
         user=response.user if response else None,
         comment=response.comment if response else "",
@@ -204,6 +206,11 @@ def create_action_view(action: OperatorAction) -> ActionView:
     """Return the view of `action`."""
     fields = msgspec.structs.asdict(action)
     return ActionView(action.id, _convert_time(fields.pop("wall_time")), **fields)
+
+
+def _convert_value(value: float | None, sensor: SensorInfo | None) -> JsonFloat | None:
+    is_error = sensor and sensor.formulas and value == FORMULA_ERROR
+    return None if is_error else convert_to_json_float(value)
 
 
 def _convert_time(seconds: float) -> datetime:
@@ -222,16 +229,23 @@ def _format_message(alarm: Alarm, sensor: SensorInfo | None) -> str:
         return f"No value for over {limit:.0f} s"
     assert peak is not None and sensor is not None
     trigger, bound = alarm.trigger, sensor.error_bound
-    suffix = f" {sensor.unit}" if sensor.unit else ""
-    if alarm.has_precise_message:
+    suffix, suffix_note = f" {sensor.unit}" if sensor.unit else "", ""
+    if sensor.formulas and limit is None:
+        return "The formula has no valid result, although its inputs are valid"
+    if not has_radio(sensor):
+        peak_text = f"{peak:.6g}" if sensor.formulas else f"{peak:.12g}"
+    elif alarm.has_precise_message:
         peak_text = repr(round(peak, compute_decimal_count(bound))).removesuffix(".0")
     else:
         peak_text = f"{round(peak, math.ceil(-math.log10(bound))):.10g}"
     if limit is None:
         return f"The instrument reports invalid values, such as {peak_text}{suffix}"
     if trigger.compute_level(peak) < trigger.compute_level(limit):
-        peak_text += f" ± {2 * bound if trigger.window_seconds else bound:g}"
-    limit_text, peak_text = f"{limit:.10g}{suffix}", peak_text + suffix
+        if has_radio(sensor):
+            peak_text += f" ± {2 * bound if trigger.window_seconds else bound:g}"
+        elif sensor.formulas:
+            suffix_note = ", which is within its error bound of the limit"
+    limit_text, peak_text = f"{limit:.10g}{suffix}", peak_text + suffix + suffix_note
     if condition in LIMIT_LABELS:
         note = "; the exact time is not known yet" if alarm.estimates else ""
         return f"{LIMIT_LABELS[condition]} limit {limit_text} reached, peak {peak_text}{note}"

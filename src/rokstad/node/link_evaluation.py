@@ -130,7 +130,7 @@ class LinkEvaluator(ABC):
             try:
                 async with asyncio.TaskGroup() as group:
                     if self.failure is None:
-                        self._prepare_link()
+                        await self._prepare_link()
                     await wait_for_current_state(self._context, self.owned)
                     await self._run_steps(group)
             except ExceptionGroup as errors:
@@ -139,7 +139,7 @@ class LinkEvaluator(ABC):
                 self._failure_count += 1
             await asyncio.sleep(compute_retry_delay(1))
 
-    def _prepare_link(self) -> None:  # noqa: B027
+    async def _prepare_link(self) -> None:  # noqa: B027
         """Do what needs only a current configuration."""
 
     @abstractmethod

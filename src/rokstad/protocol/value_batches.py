@@ -19,7 +19,7 @@ class ValueBatch(NamedTuple):
     """Runs of consecutive seconds, which are not empty. NaN stands for a second without a sample.
 
     Run `i` has the seconds `[starts[i], ends[i])` of the sensor with the index `indices[i]`, and
-    its values begin at `values[offsets[i]]`.
+    its values begin at `values[offsets[i]]`. Computed values have their error bounds in `bounds`.
     """
 
     indices: list[int]
@@ -27,6 +27,7 @@ class ValueBatch(NamedTuple):
     ends: list[int]
     offsets: list[int]
     values: FloatArray
+    bounds: FloatArray | None = None
 
     def compute_extremes(self) -> list[list[float]]:
         """Return each run's minimum and maximum, which omit NaN, and its number of NaNs."""

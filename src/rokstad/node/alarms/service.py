@@ -28,8 +28,10 @@ from rokstad.configuration.actions import OperatorAction
 from rokstad.context.components import Component
 from rokstad.context.forwarded_requests import authorize_change, fetch_generation
 from rokstad.context.node_context import NodeContext
+from rokstad.delivery.serving.owned import ServedLinks
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.errors import UnavailableError
+from rokstad.node.alarms.series_worker import SeriesWorker
 from rokstad.node.alarms.sites import SiteMonitor
 from rokstad.node.alarms.watchdog import LinkWatchdog
 from rokstad.node.alarms.worker import ConditionSource, LinkWorker, WorkerResources
@@ -40,6 +42,7 @@ from rokstad.notifications.senders import NotificationSender
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
 from rokstad.processes import run_concurrently
+from rokstad.protocol.inventory import is_radio_link
 
 
 class AlarmService:
@@ -59,7 +62,9 @@ class AlarmService:
             lambda owned: delivery.served.links[owned.link].estimate_own_second(),
             self._list_failures, self._sources, self._record_voted_second,
         )  # fmt: skip
-        self._evaluators = LinkEvaluators(context, data_plane, partial(LinkWorker, resources))
+        self._evaluators = LinkEvaluators(
+            context, data_plane, partial(_create_worker, resources, delivery.served)
+        )
         self.workers = self._evaluators.workers
         self._failure_checks: list[Callable[[Iterable[str]], str | None]] = []
         self.watch_evaluators("alarms", self._evaluators)
@@ -253,3 +258,9 @@ class AlarmService:
         )
         await worker.committer.commit_state()
         return [(create_alarm_view(alarm, sensors), outcome) for alarm, outcome in results]
+
+
+def _create_worker(resources: WorkerResources, served: ServedLinks, owned: OwnedLink) -> LinkWorker:
+    if is_radio_link(owned.link):
+        return LinkWorker(resources, owned)
+    return SeriesWorker(resources, owned, served)

@@ -22,6 +22,7 @@ from rokstad.alarms.model import (
 )
 from rokstad.alarms.monitor import LinkMonitor
 from rokstad.alarms.moves import StateTransfer, TransferRequest
+from rokstad.alarms.raw_limits import add_raw_limits
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.rules import Rule, find_matched_scopes
 from rokstad.alarms.screening import RecordScreen
@@ -32,6 +33,7 @@ from rokstad.alarms.views import create_event_view
 from rokstad.configuration.actions import get_queued_actions, list_later_actions
 from rokstad.context.node_context import NodeContext
 from rokstad.errors import UnavailableError
+from rokstad.formulas.register import get_formula_index
 from rokstad.node.alarms.commits import StateCommitter
 from rokstad.node.alarms.link_clock import LinkTimeEstimator
 from rokstad.node.alarms.log_reader import LogReader
@@ -43,7 +45,7 @@ from rokstad.notifications.dispatcher_pool import DispatcherPool
 from rokstad.notifications.notifier import EventSource, LinkNotifier
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_radio_link
 from rokstad.protocol.ranges import Range, add_range, subtract_ranges
 from rokstad.protocol.rates import Limits
 from rokstad.protocol.records import Block, NewestReading, Record
@@ -104,6 +106,9 @@ class LinkWorker(LinkEvaluator):
         self._due_time = -math.inf
         # Whether only readings have requested the next step, which then polls no source.
         self._skips_sources = False
+        # The inventory and the sensors' own limits that were last published, and until which link
+        # time the limits of their calibrations hold.
+        self._limit_inputs: tuple[object, object, float] = None, None, -math.inf
 
     def add_records(self, records: Sequence[Record]) -> None:
         """Request a step, unless `records` can wait for the periodic one."""
@@ -190,11 +195,11 @@ class LinkWorker(LinkEvaluator):
         headers, ranges = self.owned.summary.chunks.values(), self.state.chunks.diverged_ranges
         return LogReader(self._context.store, self._link, headers, ranges)
 
-    def _prepare_link(self) -> None:
+    async def _prepare_link(self) -> None:
         """The limits need no replicated state, so the sensors do not wait for it."""
         sensors = self._get_sensors()
         triggers = resolve_link_triggers(sensors, self._resources.settings.get_rules())
-        self._publish_limits(compute_critical_indices(sensors, triggers))
+        await self._publish_limits(compute_critical_indices(sensors, triggers))
 
     def _load_state(self, group: asyncio.TaskGroup) -> None:
         resources, states = self._resources, self.owned.summary.states
@@ -228,6 +233,8 @@ class LinkWorker(LinkEvaluator):
         self._update_channels()
         await self._merger.load_branch()
         monitor, feed, owned = await self._update_monitor(), self.feed, self.owned
+        await self._publish_limits(monitor.critical_indices)
+        await self._evaluate_series(monitor)
         is_deferred = self._merger.poll_deferral()
         feed.is_behind &= not is_deferred
         self._screen, self._screened_count = RecordScreen(), 0
@@ -249,7 +256,7 @@ class LinkWorker(LinkEvaluator):
         if is_caught_up:
             second, has_time = self._resources.get_second(owned), owned.second is not None
             link_second, voted_second = second, None
-            if not has_time:
+            if not has_time and is_radio_link(self._link):
                 newest_end = self.state.progress.newest_end
                 link_second = await self._time_estimator.correct_second(second, newest_end)
                 self._resources.record_voted_second(owned, link_second)
@@ -287,9 +294,17 @@ class LinkWorker(LinkEvaluator):
         self._screen = monitor.create_screen()
         if self._merger.is_idle:
             due_second = min(due_second, self._persistence_second)
-            vote_time = self._time_estimator.next_vote_time if owned.second is None else math.inf
+            needs_vote = owned.second is None and is_radio_link(self._link)
+            vote_time = self._time_estimator.next_vote_time if needs_vote else math.inf
             self._due_time = min(time.monotonic() + due_second - link_second, vote_time)
         return not has_more
+
+    async def _evaluate_series(self, monitor: LinkMonitor) -> None:
+        """Evaluate the rows that are not among the link's records."""
+
+    def _get_stored_ranges(self) -> tuple[Mapping[int, list[Range]], Mapping[int, list[Range]]]:
+        """Return live views of the covered and of the lost ranges."""
+        return self.owned.summary.covered, self.owned.summary.lost
 
     def _poll_conditions(self) -> _Conditions:
         answers = [source(self.owned) for source in self._resources.sources.values()]
@@ -339,17 +354,20 @@ class LinkWorker(LinkEvaluator):
             if monitor:
                 monitor.apply_update(update, series_starts=starts, now=time.time())
             else:
-                max_age = self._context.configuration.max_age
+                max_age, (covered, lost) = (
+                    self._context.configuration.max_age,
+                    self._get_stored_ranges(),
+                )
                 monitor = LinkMonitor(
                     update,
                     max_age=max_age,
                     series_starts=starts,
                     now=time.time(),
-                    covered=self.owned.summary.covered,
-                    lost=self.owned.summary.lost,
+                    covered=covered,
+                    lost=lost,
                 )
         is_change, self._monitor, self._inputs = self._monitor is not None, monitor, inputs
-        self._publish_limits(monitor.critical_indices)
+        await self._publish_limits(monitor.critical_indices)
         if is_change:
             # A successor must not apply the new rules to readings already evaluated.
             await self.committer.commit_state()
@@ -380,10 +398,25 @@ class LinkWorker(LinkEvaluator):
         except UnavailableError:
             self.feed.is_behind = True  # A chunk under repair must not delay the commit of alarms.
 
-    def _publish_limits(self, limits: list[Limits]) -> None:
-        # Otherwise the inventory has changed, and a new epoch follows.
-        if len(limits) == len(self.owned.sensors):
-            self.owned.set_limits(limits)
+    async def _publish_limits(self, limits: list[Limits]) -> None:
+        """Give the sensors their own `limits`, and those of their calibrations."""
+        inventory, (known_inventory, known_limits, valid_until) = (
+            self._context.configuration.links,
+            self._limit_inputs,
+        )
+        sensors, second = inventory[self._link], self._resources.get_second(self.owned)
+        is_known = inventory is known_inventory and limits is known_limits and second < valid_until
+        # With other lengths, the inventory has changed, and a new epoch follows.
+        if is_known or not (len(limits) == len(sensors) == len(self.owned.sensors)):
+            return
+        merged, valid_until = limits, math.inf
+        if is_radio_link(self._link) and not all(map(is_radio_link, inventory)):
+            index, rules = get_formula_index(inventory), self._resources.settings.get_rules()
+            merged, valid_until = await asyncio.to_thread(
+                add_raw_limits, limits, sensors, index, rules, second
+            )
+        self._limit_inputs = inventory, limits, valid_until
+        self.owned.set_limits(merged)
 
     def _copy_actions(self, state: LinkAlarmState) -> None:
         """Log the new actions of the configuration's queue that concern this link."""

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Annotated
 
@@ -11,15 +12,18 @@ from fastapi import APIRouter, Query, Request, Response, status
 from msgspec.structs import replace
 
 from rokstad.alarms.exemptions import list_exemptions
+from rokstad.alarms.raw_limits import describe_delay
 from rokstad.alarms.request_router import ListAlarms
 from rokstad.alarms.rule_edits import RuleEdit, convert_decoding_error
-from rokstad.alarms.rule_effects import LimitView, check_rule_change, create_limit_view
+from rokstad.alarms.rule_effects import LimitChange, LimitView, check_rule_change, create_limit_view
 from rokstad.alarms.rules import Rule
 from rokstad.alarms.settings import AlarmSettingsHandle, iterate_sensors
 from rokstad.alarms.triggers import TriggerResolver
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.serving.service import DeliveryService
+from rokstad.errors import InvalidInputError
+from rokstad.formulas.register import get_formula_index
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.series.register import find_installation
 from rokstad.web.api.bodies import JsonBody
@@ -53,12 +57,31 @@ def create_rule_router(
         sensors = iterate_sensors(context.configuration.links)
         return (sensor for sensor in sensors if scope.includes_dam(sensor.dam))
 
-    async def commit_edit(edit: RuleEdit, user: str, scope: DamScope) -> None:
+    async def list_changes(
+        old_rules: Sequence[Rule], rules: Sequence[Rule], scope: DamScope
+    ) -> list[LimitChange]:
+        configuration, second = context.configuration, int(time.time())
+        index, sensors = get_formula_index(configuration.links), iterate_visible_sensors(scope)
+        describe = partial(
+            describe_delay, index=index, second=second, max_age=configuration.max_age
+        )
+        return await run_function(check_rule_change, old_rules, rules, sensors, second, describe)
+
+    async def commit_edit(edit: RuleEdit, user: str, scope: DamScope) -> dict[str, object]:
+        """Return the `delays` of the new limits of computed sensors, if there are any."""
+        old_rules = settings.get_rules()
         await settings.edit_rules(edit, user, partial(_authorize_edit, scope, edit))
         for name in edit.delete:
             _logger.info("alarm_rule_deleted", user=user, rule=name)
         for rule in edit.put:
             _logger.info("alarm_rule_set", user=user, rule=msgspec.to_builtins(rule))
+        delays = []
+        if edit.put and get_formula_index(context.configuration.links).computed:
+            # Another edit can have made the rules that this node had seen inconsistent with it.
+            with suppress(InvalidInputError):
+                changes = await list_changes(old_rules, settings.get_rules(), scope)
+                delays = [each.message for each in changes if each.delay]
+        return {"delays": delays} if delays else {}
 
     @router.get("")
     async def list_rules(scope: CallerScope, sensor: str | None = None) -> Response:
@@ -94,15 +117,15 @@ def create_rule_router(
         """Create a rule, or replace the rule of the same name."""
         rule = scope.restrict_rule(await _RULE_BODY.read_value(request))
         revisions = {} if revision is None else {rule.name: revision}
-        await commit_edit(RuleEdit(put=[rule], revisions=revisions), caller.name, scope)
-        return encode_json_response(rule)
+        delays = await commit_edit(RuleEdit(put=[rule], revisions=revisions), caller.name, scope)
+        return encode_json_response(msgspec.to_builtins(rule) | delays)
 
     @router.patch("", openapi_extra=_RULE_LIST_BODY.openapi)
     async def set_rules(caller: Operator, scope: CallerScope, request: Request) -> Response:
         """Create or replace several rules, all or none."""
         rules = list(map(scope.restrict_rule, await _RULE_LIST_BODY.read_value(request)))
-        await commit_edit(RuleEdit(put=rules), caller.name, scope)
-        return encode_json_response({"rules": rules})
+        delays = await commit_edit(RuleEdit(put=rules), caller.name, scope)
+        return encode_json_response({"rules": rules} | delays)
 
     @router.post("/preview", openapi_extra=_EDIT_BODY.openapi)
     async def preview_edit(_caller: Operator, scope: CallerScope, request: Request) -> Response:
@@ -112,9 +135,7 @@ def create_rule_router(
         edit = msgspec.structs.replace(edit, put=list(map(scope.restrict_rule, edit.put)))
         _authorize_edit(scope, edit, old_rules)
         rules = edit.apply_to(old_rules)
-        changes = await run_function(
-            check_rule_change, old_rules, rules, iterate_visible_sensors(scope), int(time.time())
-        )
+        changes = await list_changes(old_rules, rules, scope)
         operation = ListAlarms(Selection(dams=scope.dams), _MAX_PREVIEWED_ALARMS, ended_by=rules)
         ending = await ScopedAlarms(context, settings, scope).list_alarms(
             scope.list_links(), operation, is_partial=True

@@ -1,0 +1,191 @@
+"""The alarms of entered and computed sensors, whose rows become blocks of exact symbols. No I/O.
+
+The first evaluated range of such a sensor begins at MIN_SECOND, and ends where its rows continue
+after a failover. Between entries, a few gaps stay open for an entry that is made later.
+"""
+
+import math
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
+
+import numpy as np
+from msgspec.structs import replace
+
+from rokstad.alarms.excursions import classify_values
+from rokstad.alarms.model import Alarm
+from rokstad.alarms.state import LinkAlarmState
+from rokstad.alarms.triggers import FORMULA_ERROR, LinkTriggers, list_value_triggers
+from rokstad.arrays import FloatArray, IntArray
+from rokstad.codec.packing import pack_symbols, unpack_symbols
+from rokstad.codec.quantizer import MIN_ERROR_BOUND, quantize_values, reconstruct_values
+from rokstad.delivery.computed_stream import ComputedRun
+from rokstad.delivery.messages import EntryBlock
+from rokstad.formulas.register import FormulaIndex, Piece
+from rokstad.formulas.rows import INVALID, Rows, compute_rows, convert_symbols
+from rokstad.protocol.inventory import SensorInfo, has_radio
+from rokstad.protocol.records import Block, Envelope, NewestReading, SymbolRecord
+from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
+from rokstad.protocol.value_batches import ValueRecord
+from rokstad.storage.coverage import DAY_SECONDS
+
+# An entry raises alarms until it is this old, or one interval if that is longer. A reading from
+# Friday is still recent on Monday.
+RECENT_SECONDS = 4 * DAY_SECONDS
+# The gaps between a sensor's newest entries in which a backdated one is still evaluated.
+OPEN_GAP_COUNT = 8
+# A sensor whose newest entry is older than this, and than three intervals, is no longer read.
+_DISUSED_SECONDS = 30 * DAY_SECONDS
+
+# Records, and the error bound of each of their seconds unless the values are exact.
+BoundedRecords = dict[SymbolRecord, FloatArray | None]
+
+
+def get_recent_start(sensor: SensorInfo, now: float) -> int:
+    """Return the first second whose entry raises alarms at the wall-clock time `now`."""
+    return int(now) - max(RECENT_SECONDS, sensor.interval_seconds)
+
+
+def has_radio_input(index: FormulaIndex, sensor: SensorInfo) -> bool:
+    """Return whether the newest rows of `sensor` follow from radio readings, and not entries."""
+    pieces = index.list_pieces(sensor)
+    return bool(pieces) and any(has_radio(each.sensor) for each in pieces[-1].inputs)
+
+
+def select_alarm_rows(run: ComputedRun, first_second: int = MIN_SECOND) -> Rows:
+    """Return the rows of `run` without the entries before `first_second`.
+
+    An invalid entry has its value, and a formula that fails for valid inputs has `FORMULA_ERROR`.
+    """
+    rows, sensor_id = run.rows, run.series.sensor.sensor_id
+    if rows.states.any() and (is_invalid := rows.states == INVALID).any():
+        values = rows.values.copy()
+        if own := [each.record for each in run.chunks if each.sensor.sensor_id == sensor_id]:
+            parts = [each.unpack_rows() for each in own if isinstance(each, EntryBlock)]
+            seconds, entered = map(np.concatenate, zip(*parts, strict=True))
+            seconds, indices = np.unique(seconds, return_index=True)
+            values = entered[indices[seconds.searchsorted(rows.seconds)]]
+        elif not any(INVALID in each.states for each in run.inputs):
+            values[is_invalid] = FORMULA_ERROR
+        rows = rows._replace(values=values)
+    if rows.seconds.size and rows.seconds[0] < first_second:
+        radio_starts = (e.record.start for e in run.chunks if not isinstance(e.record, EntryBlock))
+        return rows.clip_rows(min([first_second, *radio_starts]), MAX_SECOND)
+    return rows
+
+
+def convert_to_blocks(address: int, rows: Rows) -> BoundedRecords:
+    """Return blocks that have the non-empty `rows`, with open gaps between the last entries."""
+    seconds, count = rows.seconds, rows.seconds.size
+    if seconds[-1] - seconds[0] < count:
+        return dict([fill_block(address, rows, int(seconds[0]), int(seconds[-1]) + 1)])
+    gaps = np.diff(seconds)
+    is_cut = (gaps > DAY_SECONDS) | ((gaps > 1) & (np.arange(1, count) >= count - OPEN_GAP_COUNT))
+    edges = [0, *(is_cut.nonzero()[0] + 1).tolist(), count]
+    return dict(
+        fill_block(address, rows, int(seconds[first]), int(seconds[last - 1]) + 1)
+        for first, last in pairwise(edges)
+    )
+
+
+def fill_block(address: int, rows: Rows, start: int, end: int) -> tuple[Block, FloatArray | None]:
+    """Return the seconds `[start, end)` as a block and its bounds. One without a row is missing."""
+    rows = rows.clip_rows(start, end)
+    values, bounds = rows.values, rows.bounds if isinstance(rows.bounds, np.ndarray) else None
+    if values.size < end - start:
+        values = _spread_column(values, rows.seconds - start, end - start)
+        if bounds is not None:
+            bounds = _spread_column(bounds, rows.seconds - start, end - start)
+    elif bounds is None and rows.bounds:
+        bounds = np.full(values.size, rows.bounds)
+    return Block(
+        address, start, end, pack_symbols(quantize_values(values, MIN_ERROR_BOUND))
+    ), bounds
+
+
+def convert_early_record(
+    sensor: SensorInfo, piece: Piece, record: ValueRecord
+) -> tuple[ValueRecord, FloatArray | None] | None:
+    """Return what a `record` of the only input of `piece` means for `sensor`, with its bounds."""
+    gauge, address = piece.inputs[0].sensor, sensor.address
+    if len(piece.inputs) > 1 or record.start < piece.start or piece.end < record.end:
+        return None
+    if isinstance(record, Envelope):
+        symbols = np.array([record.minimum, record.maximum, record.last])
+    else:
+        symbols = unpack_symbols([record.payload])
+    seconds = record.start + np.arange(symbols.size)
+    rows = compute_rows(piece, [convert_symbols(gauge, seconds, symbols)], MIN_SECOND, MAX_SECOND)
+    block, bounds = fill_block(address, rows, record.start, record.start + symbols.size)
+    if isinstance(record, Block):
+        return block, bounds
+    if isinstance(record, NewestReading):
+        return NewestReading(
+            address, record.second, int(unpack_symbols([block.payload])[0])
+        ), bounds
+    if math.isnan(rows.values[-1]):
+        return None
+    # The gauge has had these three values, so the formula has too, even if it is not monotonic.
+    values = np.array([np.nanmin(rows.values), np.nanmax(rows.values), rows.values[-1]])
+    minimum, maximum, last = quantize_values(values, MIN_ERROR_BOUND).tolist()
+    return replace(record, stream_id=address, minimum=minimum, maximum=maximum, last=last), None
+
+
+def list_followed_sensors(
+    sensors: Iterable[SensorInfo], triggers: LinkTriggers
+) -> list[SensorInfo]:
+    """Return the entered `sensors`, and the computed ones that have a limit."""
+    return [e for e in sensors if not e.formulas or list_value_triggers(triggers[e.address])]
+
+
+def iterate_value_alarms(state: LinkAlarmState, address: int) -> Iterator[Alarm]:
+    """Yield the active alarms of `address` that a reading has raised."""
+    for condition in state.table.active_conditions.get(address, ()):
+        alarm = state.table.find_active_alarm(address, condition)
+        if alarm and alarm.last_raise.value is not None:
+            yield alarm
+
+
+def is_raise_unchanged(alarm: Alarm, blocks: Iterable[Block]) -> bool:
+    """Return whether the reading that raised `alarm` still does. One of `blocks` has its second."""
+    trigger, (second, value) = alarm.trigger, (alarm.last_raise.second, alarm.last_raise.value)
+    for block in blocks:
+        if block.stream_id == alarm.address and block.start <= second < block.end:
+            symbols = unpack_symbols([block.payload])[second - block.start :][:1]
+            values = reconstruct_values(symbols, MIN_ERROR_BOUND)
+            if trigger.window_seconds or trigger.limit is None:
+                return bool(values[0] == value)
+            return bool(
+                values[0] == value or classify_values(trigger, second, values).is_raising[0]
+            )
+    return False
+
+
+def check_overdue_entries(
+    state: LinkAlarmState,
+    sensors: Sequence[SensorInfo],
+    triggers: LinkTriggers,
+    newest_seconds: Mapping[str, int],
+    now: float,
+) -> None:
+    """Raise and clear `no_data` for entered sensors, given each one's newest entry by id."""
+    for sensor in sensors:
+        address, interval = sensor.address, sensor.interval_seconds
+        if (trigger := triggers[address].get("no_data")) is None or trigger.limit is None:
+            continue
+        newest, timeout = newest_seconds.get(sensor.sensor_id), trigger.limit + interval
+        is_active = state.table.is_active(address, "no_data")
+        if newest is None:
+            state.table.clear_alarm(address, "no_data", int(now), now=now, is_cancelled=True)
+        elif now - newest <= timeout:
+            state.table.clear_alarm(address, "no_data", newest, now=now)
+        elif is_active or now - newest < max(_DISUSED_SECONDS, 3 * interval) + trigger.limit:
+            message = f"An entry is overdue since {format_time(newest + interval)}"
+            state.table.raise_most_severe(
+                address, [trigger], [trigger], newest + 1, now=now, message=message
+            )
+
+
+def _spread_column(column: FloatArray, indices: IntArray, size: int) -> FloatArray:
+    spread = np.full(size, np.nan)
+    spread[indices] = column
+    return spread

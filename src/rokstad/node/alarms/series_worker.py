@@ -1,0 +1,258 @@
+"""The driver of the alarm monitor of a link without a radio."""
+
+import asyncio
+import time
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+from rokstad.alarms import exact_series
+from rokstad.alarms.exact_series import BoundedRecords, get_recent_start, has_radio_input
+from rokstad.alarms.monitor import LinkMonitor
+from rokstad.delivery.computed_stream import ComputedRun, ComputedSeries
+from rokstad.delivery.cursor import LATEST
+from rokstad.delivery.serving.owned import ServedLinks
+from rokstad.errors import UnavailableError
+from rokstad.formulas.register import get_formula_index
+from rokstad.node.alarms.series_feed import InputFollower, SeriesFeed
+from rokstad.node.alarms.worker import LinkWorker, WorkerResources
+from rokstad.ownership.events import OwnedLink
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.ranges import Range, add_ranges, has_second
+from rokstad.protocol.records import Envelope
+from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
+from rokstad.protocol.value_batches import ValueRecord
+from rokstad.series.register import find_changed_ranges
+
+# The seconds that are evaluated before other tasks run.
+_MAX_BATCH_SECONDS = 300_000
+
+
+class SeriesWorker(LinkWorker):
+    """Evaluates entered and computed sensors, each as the series of its inputs."""
+
+    feed: SeriesFeed
+
+    def __init__(self, resources: WorkerResources, owned: OwnedLink, served: ServedLinks) -> None:
+        super().__init__(resources, owned)
+        self._served = served
+        self.feed = SeriesFeed(resources.context, owned)
+        self._follower: InputFollower | None = None
+        self._follower_task: asyncio.Task[None] | None = None
+        # The rules and the sensors for which `_follower` was built.
+        self._follower_inputs: object = None
+        # By address: all seconds of a series of entries. No radio is to supply any of them.
+        self._empty_ranges: dict[int, list[Range]] = {}
+
+    def _load_state(self, group: asyncio.TaskGroup) -> None:
+        super()._load_state(group)
+        self._group, self._follower = group, None
+
+    def _get_stored_ranges(self) -> tuple[Mapping[int, list[Range]], Mapping[int, list[Range]]]:
+        return self.state.progress.evaluated, self._empty_ranges
+
+    async def _evaluate_series(self, monitor: LinkMonitor) -> None:
+        try:
+            follower = await self._update_follower(monitor)
+            changed, early = follower.apply_answers()
+            is_revised = await self._revise_series(monitor, changed)
+            if is_revised or follower.entry_revisions != self.state.progress.entry_revisions:
+                self.state.progress.entry_revisions = follower.entry_revisions.copy()
+                self.committer.request_commit()
+            if is_revised or not await self._evaluate_runs(monitor, follower, early):
+                self._stop_follower()
+        except UnavailableError:
+            self._stop_follower()  # The next one continues from what has been evaluated.
+            raise
+        if self._follower is None or follower.stream.has_ready_rows:
+            self.feed.wakeup.set()
+        else:
+            follower.resume_polls()
+        if self._is_new_period or changed:
+            await self._check_entries(monitor)
+
+    def _request_step(self) -> None:
+        self._skips_sources |= self.is_idle
+        self.feed.wakeup.set()
+
+    def _stop_follower(self) -> None:
+        if self._follower_task:
+            self._follower_task.cancel()
+        self._follower = None
+
+    async def _update_follower(self, monitor: LinkMonitor) -> InputFollower:
+        configuration, progress = self._context.configuration, self.state.progress
+        inventory, follower = configuration.links, self._follower
+        if follower and follower.inventory is inventory and self._follower_inputs is self._inputs:
+            return follower
+        self._stop_follower()
+        sensors = exact_series.list_followed_sensors(
+            inventory[self._link][: len(monitor.triggers)], monitor.triggers
+        )
+        index = get_formula_index(inventory)
+        # A new inventory can have tens of thousands of formulas to index.
+        is_radio = await asyncio.to_thread(lambda: [has_radio_input(index, e) for e in sensors])
+        self._empty_ranges.clear()
+        for sensor in (e for e, has_radio in zip(sensors, is_radio, strict=True) if not has_radio):
+            self._empty_ranges[sensor.address] = [(MIN_SECOND, MAX_SECOND)]
+        self._skip_old_entries(monitor, sensors)
+        for address in progress.evaluated.keys() - {each.address for each in sensors}:
+            monitor.values.rewind_series(address, MIN_SECOND)
+
+        def create_follower() -> InputFollower:
+            series = (ComputedSeries(each, self._get_position(each)) for each in sensors)
+            return InputFollower(inventory, series, progress.entry_revisions)
+
+        follower, revision = create_follower(), progress.register_revision
+        if revision is not None and revision < configuration.register_revision:
+            stream = follower.stream
+            changed = stream.map_changes(find_changed_ranges(stream.list_inputs(), revision))
+            for series in stream.series:
+                for ranges in find_changed_ranges([series.sensor], revision).values():
+                    add_ranges(changed.setdefault(series, []), ranges)
+            if await self._revise_series(monitor, changed):
+                follower = create_follower()
+        progress.register_revision = configuration.register_revision
+        self._follower, self._follower_inputs = follower, self._inputs
+        self._follower_task = self._group.create_task(
+            follower.run(self._context, self._request_step)
+        )
+        return follower
+
+    def _get_position(self, sensor: SensorInfo) -> int:
+        ranges = self.state.progress.evaluated.get(sensor.address)
+        return ranges[0][1] if ranges else LATEST
+
+    def _skip_old_entries(self, monitor: LinkMonitor, sensors: Sequence[SensorInfo]) -> None:
+        now = time.time()
+        for sensor in sensors:
+            if sensor.address in self._empty_ranges:
+                monitor.values.skip_seconds(sensor.address, get_recent_start(sensor, now))
+
+    async def _revise_series(
+        self, monitor: LinkMonitor, changed: Mapping[ComputedSeries, Sequence[Range]]
+    ) -> bool:
+        """Take changes of evaluated rows, and return whether the follower has passed any.
+
+        An active alarm is cancelled if the reading that raised it no longer does. If that one or
+        the newest has changed, the newest is evaluated again.
+        """
+        state, now, is_revised = self.state, time.time(), False
+        alarms, revised = [], dict[int, SensorInfo]()
+        for series, ranges in changed.items():
+            address = series.sensor.address
+            if not (evaluated := state.progress.evaluated.get(address)):
+                continue
+            is_revised |= ranges[0][0] < evaluated[-1][1] and ranges[-1][1] > evaluated[0][1]
+            newest = evaluated[-1 if address in self._empty_ranges else 0][1] - 1
+            for alarm in exact_series.iterate_value_alarms(state, address):
+                if has_second(ranges, alarm.last_raise.second):
+                    alarms.append(alarm)
+                    revised[address] = series.sensor
+            if has_second(ranges, newest):
+                revised[address] = series.sensor
+        blocks = await self.feed.read_blocks(
+            (each.address, each.last_raise.second, each.last_raise.second + 1) for each in alarms
+        )
+        starts = await self._find_newest_starts(revised)
+        for alarm in alarms:
+            if not exact_series.is_raise_unchanged(alarm, blocks):
+                second = state.progress.evaluated[alarm.address][-1][1] - 1
+                condition = alarm.trigger.condition
+                state.table.clear_alarm(
+                    alarm.address, condition, second, now=now, is_cancelled=True
+                )
+        for address, start in starts.items():
+            monitor.values.rewind_series(address, start)
+        return is_revised or bool(revised)
+
+    async def _find_newest_starts(self, sensors: Mapping[int, SensorInfo]) -> dict[int, int]:
+        """Return a second from which each sensor has the last of its evaluated samples."""
+        evaluated, now = self.state.progress.evaluated, time.time()
+        starts = {
+            address: get_recent_start(each, now)
+            if address in self._empty_ranges
+            else max(evaluated[address][0][1] - each.interval_seconds, MIN_SECOND + 1)
+            for address, each in sensors.items()
+        }
+        entered = starts.keys() & self._empty_ranges.keys()
+        ranges = [(each, starts[each], evaluated[each][-1][1]) for each in entered]
+        for run in await self.feed.read_runs(ranges):
+            if run.rows.seconds.size:
+                starts[run.series.sensor.address] = int(run.rows.seconds[-1])
+        return starts
+
+    async def _evaluate_runs(
+        self,
+        monitor: LinkMonitor,
+        follower: InputFollower,
+        early: Sequence[tuple[ComputedSeries, ValueRecord]],
+    ) -> bool:
+        """Evaluate the next rows, and return whether `follower` can continue."""
+        evaluated, now = self.state.progress.evaluated, time.time()
+        runs, batch, second_count = follower.stream.compute_runs(), BoundedRecords(), 0
+        if started := [e for e in runs if not evaluated.get(e.series.sensor.address)]:
+            for run in started:
+                # The newest sample of a slow sensor precedes its newest second.
+                sensor = run.series.sensor
+                start = max(run.start - sensor.interval_seconds, MIN_SECOND) + 1
+                monitor.values.skip_seconds(sensor.address, start)
+            # A successor would begin at a later second.
+            self.committer.request_commit()
+            if any(each.series.sensor.interval_seconds > 1 for each in started):
+                return False
+        for run in runs:
+            rows = exact_series.select_alarm_rows(run, get_recent_start(run.series.sensor, now))
+            address = run.series.sensor.address
+            if address not in self._empty_ranges:
+                start = int(rows.seconds[0]) if rows.seconds.size else run.series.position
+                monitor.values.skip_seconds(address, start)
+            blocks = exact_series.convert_to_blocks(address, rows) if rows.seconds.size else {}
+            for block, bounds in blocks.items():
+                batch[block], second_count = bounds, second_count + block.end - block.start
+                if second_count >= _MAX_BATCH_SECONDS:
+                    await self._evaluate_batch(monitor, batch)
+                    batch, second_count = {}, 0
+                    await asyncio.sleep(0)
+        envelopes = []
+        for series, record in early:
+            if not (series.piece and evaluated.get(series.sensor.address)):
+                continue
+            if result := exact_series.convert_early_record(series.sensor, series.piece, record):
+                if isinstance(result[0], Envelope):
+                    envelopes.append(result[0])
+                else:
+                    batch[result[0]] = result[1]
+        await self._evaluate_batch(monitor, batch, envelopes)
+        self._close_gaps(monitor, runs)
+        return True
+
+    def _close_gaps(self, monitor: LinkMonitor, runs: Sequence[ComputedRun]) -> None:
+        for series in (each.series for each in runs):
+            address = series.sensor.address
+            ranges = self.state.progress.evaluated[address]
+            if address not in self._empty_ranges:
+                monitor.values.skip_seconds(address, series.position)
+            elif len(ranges) > exact_series.OPEN_GAP_COUNT + 1:
+                monitor.values.skip_seconds(address, ranges[-exact_series.OPEN_GAP_COUNT - 1][0])
+
+    async def _evaluate_batch(
+        self, monitor: LinkMonitor, batch: BoundedRecords, envelopes: Sequence[Envelope] = ()
+    ) -> None:
+        records: list[ValueRecord] = [*batch, *envelopes]
+        history = await self.feed.read_blocks(monitor.find_history_ranges(records))
+        with self._merger.omit_repeats():
+            monitor.evaluate_blocks(records, history, now=time.time(), bounds=batch)
+
+    async def _check_entries(self, monitor: LinkMonitor) -> None:
+        """Raise the reminders of overdue entries."""
+        sensors = self._get_sensors()[: len(monitor.triggers)]
+        self._skip_old_entries(monitor, sensors)
+        sensors = [each for each in sensors if "no_data" in monitor.triggers[each.address]]
+        if sensors and self.owned.has_read_quorum:
+            with suppress(UnavailableError):
+                entries = self._served.get_link(self._link).entries
+                latest = await entries.read_latest(each.sensor_id for each in sensors)
+                seconds = {sensor_id: second for sensor_id, (second, _) in latest.items()}
+                exact_series.check_overdue_entries(
+                    self.state, sensors, monitor.triggers, seconds, time.time()
+                )
