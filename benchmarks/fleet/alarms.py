@@ -68,10 +68,10 @@ def measure_crossing_delays(
     workload: Workload, start_second: int, webhook: WebhookServer
 ) -> dict[str, float]:
     """Return the seconds from each sensor's crossing to its HH alarm at the webhook."""
-    delays = dict.fromkeys(workload.crossings, np.inf)
+    delays, sensor_ids = dict.fromkeys(workload.crossings, np.inf), set(workload.sensor_ids)
     for arrival_time, (_, body) in zip(webhook.arrival_times, webhook.requests, strict=False):
         for alarm in (event["alarm"] for event in json.loads(body)["events"]):
-            if alarm["condition"] == "high_high":
+            if alarm["condition"] == "high_high" and alarm["sensor_id"] in sensor_ids:
                 delay = arrival_time - start_second - workload.crossings[alarm["sensor_id"]]
                 delays[alarm["sensor_id"]] = min(delays[alarm["sensor_id"]], delay)
     return delays

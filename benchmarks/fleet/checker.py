@@ -32,6 +32,7 @@ class ReadingChecker:
         self._next_offsets = np.zeros(len(self._indices), np.int64)
         self._retirement_seconds = workload.get_retirement_seconds()[self._indices]
         self.start_second = start_second
+        self.error_bounds = np.full(len(self._indices), ERROR_BOUND)
         self.counts = Counter(checked=0, wrong=0, misordered=0)
         # [sensors, seconds]. The age of a reading that is undecoded or has not arrived is infinite.
         self.ages = np.full((len(self._indices), workload.duration), np.inf, np.float32)
@@ -57,7 +58,8 @@ class ReadingChecker:
         is_last = np.roll(is_first, -1)
         self._next_offsets[rows[is_last]] = offsets[is_last] + 1
         # The workload has no missing samples, so a null value (NaN) is wrong.
-        is_right = np.abs(values - self._samples[self._indices[rows], offsets]) <= ERROR_BOUND
+        errors = np.abs(values - self._samples[self._indices[rows], offsets])
+        is_right = errors <= self.error_bounds[rows]
         is_right &= seconds < self._retirement_seconds[rows]
         # No event leaves a sample's time in doubt.
         is_right &= pc.not_equal(readings["state"], "uncertain").to_numpy()[order]

@@ -22,7 +22,7 @@ from tests.support.cluster import wait_until
 
 _QUERY_INTERVAL_SECONDS = 1.0
 # A consumer runs for at most this much longer than the scenario.
-_COMPLETION_TIMEOUT_SECONDS = 240
+COMPLETION_TIMEOUT_SECONDS = 240
 
 
 @dataclass
@@ -61,7 +61,7 @@ def follow_stream(
     workload: Workload,
     client: Client,
     link: str | None = None,
-    completion_timeout_seconds: float = _COMPLETION_TIMEOUT_SECONDS,
+    completion_timeout_seconds: float = COMPLETION_TIMEOUT_SECONDS,
     is_whole_cluster: bool = True,
 ) -> ConsumerResult:
     """Follow `link`, or the whole fleet. After a timeout, the other readings count as missing."""
@@ -86,7 +86,7 @@ def follow_stream(
 def repeat_queries(workload: Workload, client: Client, link: str, seed: int) -> ConsumerResult:
     """Query the whole series of a Zipf-distributed sensor of `link`, until one is complete."""
     rng, result, indices = np.random.default_rng(seed), ConsumerResult(), workload.links[link]
-    deadline = time.monotonic() + workload.duration + _COMPLETION_TIMEOUT_SECONDS
+    deadline = time.monotonic() + workload.duration + COMPLETION_TIMEOUT_SECONDS
     start_second = wait_for_start_second(workload, client)
     while time.monotonic() < deadline:
         time.sleep(rng.exponential(_QUERY_INTERVAL_SECONDS))

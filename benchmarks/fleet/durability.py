@@ -25,9 +25,9 @@ class Audit:
 
 def audit_cluster(workload: Workload, client: Client) -> Audit:
     audit = Audit(int(time.time()), np.zeros(len(workload.sensor_ids), np.int64))
-    latest = client.get_latest().filter(pc.field("timestamp").is_valid())
+    latest = _select_sensors(workload, client.get_latest()).filter(pc.field("timestamp").is_valid())
     audit.ends[_index_sensors(workload, latest)] = convert_to_seconds(latest["timestamp"]) + 1
-    gaps = client.get_gaps()
+    gaps = _select_sensors(workload, client.get_gaps())
     np.minimum.at(audit.ends, _index_sensors(workload, gaps), convert_to_seconds(gaps["start"]))
     return audit
 
@@ -48,6 +48,11 @@ def check_acknowledgements(
         for row in unstored[:5].to_pylist():
             print(f"not stored at Unix time {audit.second}: {row}")
     return counts
+
+
+def _select_sensors(workload: Workload, table: pa.Table) -> pa.Table:
+    """Return `table` without the rows of computed sensors."""
+    return table.filter(pc.is_in(table["sensor_id"], pa.array(workload.sensor_ids)))
 
 
 def _index_sensors(workload: Workload, table: pa.Table) -> np.ndarray:

@@ -18,7 +18,7 @@ import psutil
 import pyarrow as pa
 import pyarrow.csv
 
-from benchmarks.fleet import alarms, consumers, report
+from benchmarks.fleet import alarms, consumers, formulas, report
 from benchmarks.fleet.breakdown import EventRecord, print_breakdown
 from benchmarks.fleet.checker import count_violations
 from benchmarks.fleet.deployment import (
@@ -213,6 +213,10 @@ def measure_load(
     if webhook:
         alarms.set_webhook(deployment, webhook.url)
     groups = plan_consumers(workload, options.seed, options.link_streams)
+    if computed := options.formulas and formulas.set_formulas(deployment, options.seed):
+        groups[:_FLEET_STREAM_COUNT] = [
+            [partial(formulas.follow_stream, computed)]
+        ] * _FLEET_STREAM_COUNT
     with consumers.start_consumers(deployment, groups) as pending:
         field = deployment.start_real_time_field()
         processes, links = ProcessMonitor(deployment, field.pid), LinkMonitor(deployment.client)
@@ -249,6 +253,11 @@ def measure_load(
     alarm_counts = report_alarms(deployment, start_second, limits, webhook)
     if webhook:
         alarm_counts += report_crossings(deployment, start_second, events, webhook)
+    if computed:
+        period = slice(options.warm_up, workload.duration)
+        alarm_counts += formulas.report_formulas(
+            deployment, computed, results, period, start_second, webhook
+        )
     print_breakdown(deployment, measurements, options.warm_up, events)
     deployment.cluster.check_processes()
     all_counts = stream_counts + query_counts + stored_counts + alarm_counts + Counter(acknowledged)
@@ -269,6 +278,9 @@ def main() -> None:
         "--cluster", type=Path, help="use this running cluster, which must hold no readings"
     )
     parser.add_argument("--link-streams", type=int, default=73, help="streams of one link each")
+    parser.add_argument(
+        "--formulas", action="store_true", help="add a computed sensor for every other sensor"
+    )
     options = parser.parse_args()
     change_second = dict(options.event).get("change-sensors")
     # Nodes on other hosts cannot reach a webhook on the loopback interface.
