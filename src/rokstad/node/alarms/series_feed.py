@@ -70,7 +70,9 @@ class InputFollower:
     ) -> tuple[dict[ComputedSeries, list[Range]], list[tuple[ComputedSeries, ValueRecord]]]:
         """Return each series' ranges whose entries have changed, and its inputs' early records."""
         deltas, self._deltas, stream = self._deltas, {}, self.stream
-        changed = stream.apply_changes({k: v for e in deltas.values() for k, v in e.changes.items()})
+        changed = stream.apply_changes(
+            {k: v for e in deltas.values() for k, v in e.changes.items()}
+        )
         early = []
         for link, delta in deltas.items():
             self._versions[link] = None if delta.has_more else delta.version
