@@ -1,6 +1,8 @@
 """Long polls between delivery services, over a transport whose peers can stop responding."""
 
 import asyncio
+import time
+from contextlib import closing
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -10,8 +12,11 @@ from rokstad.configuration.model import Incarnation
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.delivery.cursor import Cursor
 from rokstad.delivery.grids import FixedGrid
+from rokstad.delivery.messages import LinkDelta
 from rokstad.delivery.selection import Selection
+from rokstad.delivery.serving.polling import OwnerPoller
 from rokstad.delivery.serving.service import DeliveryService
+from rokstad.delivery.stream import OrderedStream
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.errors import UnavailableError
 from rokstad.ownership.events import OwnedLink, OwnershipStarted, RecordsCommitted
@@ -88,6 +93,24 @@ def test_unresponsive_owner_delays_only_its_links_until_it_is_replaced():
         owners["y"] = "live"
         assert await node.receive_keys() == [("b", 0)]
 
+    asyncio.run(run_test())
+
+
+def test_backlog_does_not_wait_for_an_owner_that_has_nothing_new(monkeypatch):
+    async def poll_node(_poller, node, _request):
+        return {"x": LinkDelta(has_more=True)} if node == "live" else await asyncio.Future()
+
+    async def run_test():
+        node = Node({"x": "live", "y": "idle"})
+        stream = OrderedStream(Cursor(Selection()), await node.service.get_catalog())
+        with closing(OwnerPoller(node.service._context, stream)) as poller:
+            await poller.fetch_deltas(time.monotonic() + 30, 1)
+            poller._coalescing_seconds = 3600
+            async with asyncio.timeout(30):
+                while not await poller.fetch_deltas(time.monotonic() + 30, 1):
+                    pass
+
+    monkeypatch.setattr(OwnerPoller, "_poll_node", poll_node)
     asyncio.run(run_test())
 
 

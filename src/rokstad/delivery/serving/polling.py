@@ -150,7 +150,8 @@ class OwnerPoller:
         The wait for a reply ends at the monotonic time `deadline`. `stream_count` is the number
         of open streams on this node.
         """
-        has_backlog = self._backlogged_nodes or any(p.task.done() for p in self._polls.values())
+        has_reply = any(poll.task.done() for poll in self._polls.values())
+        has_backlog = has_reply or bool(self._backlogged_nodes)
         if has_backlog or time.monotonic() < self._next_poll_time:
             await asyncio.sleep(0 if has_backlog else self._next_poll_time - time.monotonic())
         is_due = not has_backlog or time.monotonic() >= self._next_poll_time
@@ -184,7 +185,7 @@ class OwnerPoller:
                 self._polls[node] = _Poll(
                     links, asyncio.create_task(self._poll_node(node, request))
                 )
-        self._backlogged_nodes.clear()
+        self._backlogged_nodes.intersection_update(groups)
 
     def _get_wait_seconds(self) -> float:
         if time.monotonic() < self._catch_up_time:
@@ -217,4 +218,6 @@ class OwnerPoller:
                         self._catch_up_time = time.monotonic() + 2 * _POLL_INTERVAL_SECONDS
                 if any(delta.has_more for delta in reply.values()):
                     self._backlogged_nodes.add(node)
+                else:
+                    self._backlogged_nodes.discard(node)
         return deltas
