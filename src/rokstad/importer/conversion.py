@@ -23,7 +23,7 @@ from rokstad.importer.error_bounds import propose_error_bound
 from rokstad.importer.grid import MAX_CELLS, infer_interval_seconds, plan_grid
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.recordings import Recordings, read_recordings
-from rokstad.importer.samples import SampleStore, Series
+from rokstad.importer.samples import RowGroup, SampleStore, Series
 from rokstad.importer.table import format_names
 from rokstad.importer.time_column import format_time
 from rokstad.protocol.inventory import SensorInfo, validate_sensor
@@ -52,17 +52,23 @@ class _RowStore(SampleStore):
         self._cell_count = 0
 
     def add_rows(
-        self, times: IntArray, line_numbers: IntArray, columns: dict[Series, FloatArray]
+        self,
+        times: IntArray,
+        line_numbers: IntArray,
+        columns: Sequence[FloatArray],
+        groups: Sequence[RowGroup],
     ) -> None:
-        super().add_rows(times, line_numbers, columns)
-        for series in list(columns)[:1]:
-            self.row_times[series].append(times)
-            self._cell_count += len(times) * len(columns)
-            if self._cell_count > MAX_CELLS:
-                raise InvalidInputError(
-                    f"{series.table.path}: an import holds at most {MAX_CELLS:,} cells, "
-                    f"got {self._cell_count:,} or more; `rokstad load` has no limit"
-                )
+        super().add_rows(times, line_numbers, columns, groups)
+        start = 0
+        for row_count, (series, *_) in groups:
+            self.row_times[series].append(times[start : start + row_count])
+            start += row_count
+        self._cell_count += len(times) * len(columns)
+        if self._cell_count > MAX_CELLS:
+            raise InvalidInputError(
+                f"{series.table.path}: an import holds at most {MAX_CELLS:,} cells, "
+                f"got {self._cell_count:,} or more; `rokstad load` has no such limit"
+            )
 
 
 def import_recordings(

@@ -1,10 +1,14 @@
 """Files as the readings of sensors, which `import` and `load` share."""
 
+import os
 import re
+import threading
 from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Iterator, Sequence
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import datetime, tzinfo
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -21,6 +25,9 @@ from rokstad.importer.text_table import iterate_text_chunks
 from rokstad.importer.time_column import convert_time, format_time
 from rokstad.importer.zones import parse_timezone
 from rokstad.protocol.link import MICROSECONDS
+
+# Each thread holds a chunk. More would wait for the interpreter's lock.
+THREAD_COUNT = min(os.cpu_count() or 1, 4)
 
 
 @dataclass(frozen=True)
@@ -91,16 +98,22 @@ def read_recordings(
         if not path.is_file():
             raise InvalidInputError(f"{path}: not an existing regular file")
     total_bytes = sum(path.stat().st_size for path in paths) or 1
-    read_bytes = [0] * len(paths)
+    read_bytes, is_stopped = [0] * len(paths), threading.Event()
 
     def parse_file(index: int) -> list[tuple[TableInfo, list[Series]]]:
         def report_bytes(byte_count: int) -> None:
+            if is_stopped.is_set():
+                raise CancelledError
             read_bytes[index] = byte_count
             report_progress(sum(read_bytes) / total_bytes)
 
         return _parse_file(paths[index], options, store, report_bytes)
 
-    tables = [table for index in range(len(paths)) for table in parse_file(index)]
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        try:
+            tables = list(chain.from_iterable(executor.map(parse_file, range(len(paths)))))
+        finally:
+            is_stopped.set()
     if not (series := [part for _, parts in tables for part in parts]):
         raise InvalidInputError(f"{paths[0]}: the file has no data rows")
     notes = _merge_notes([info for info, _ in tables])

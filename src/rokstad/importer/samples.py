@@ -18,6 +18,7 @@ from rokstad.importer.table import Logger, TableInfo
 
 # A merge holds one block for each chunk whose times overlap, and one window.
 _BLOCK_SAMPLES = 8192
+_BLOCK_FIELDS = 5
 WINDOW_SAMPLES = 1 << 18
 _CODEC = pa.Codec("lz4_raw")
 
@@ -27,7 +28,7 @@ class Series:
     """One sensor's samples in one table, the first of them on `line_number`.
 
     `sensor_id` and `overflow_codes`, the values that are no readings, need the whole table.
-    `blocks` has the first time, the number of samples, the offset and the size of each block.
+    `blocks` has each block's first time and line number, sample count, offset and size.
     """
 
     table: TableInfo
@@ -42,9 +43,9 @@ class Series:
         """Return the file and the line of the first sample."""
         return self.table.describe_line(self.line_number)
 
-    def count_samples(self) -> int:
-        """Return the number of samples, with repetitions and overflow codes."""
-        return sum(self.blocks[1::4])
+
+# A number of consecutive rows, and the series of each column in them.
+RowGroup = tuple[int, list[Series]]
 
 
 class Samples(NamedTuple):
@@ -76,17 +77,30 @@ class SampleStore:
         self._file.close()
 
     def add_rows(
-        self, times: IntArray, line_numbers: IntArray, columns: dict[Series, FloatArray]
+        self,
+        times: IntArray,
+        line_numbers: IntArray,
+        columns: Sequence[FloatArray],
+        groups: Sequence[RowGroup],
     ) -> None:
-        """Add the values of each series in some rows. NaN is no sample."""
-        order = slice(None) if _is_sorted(times) else np.argsort(times, kind="stable")
-        rows = np.stack([times[order], line_numbers[order], times])
-        for series, values in columns.items():
-            rows[2] = values[order].view(np.int64)
-            is_missing = np.isnan(rows[2].view(np.float64))
-            present = rows[:, ~is_missing] if is_missing.any() else rows
-            for start in range(0, present.shape[1], _BLOCK_SAMPLES):
-                self._write_block(series, present[:, start : start + _BLOCK_SAMPLES])
+        """Add rows that are ordered by their `groups`. A NaN in `columns` is no sample."""
+        ends = np.cumsum([row_count for row_count, _ in groups], dtype=np.int64)
+        is_reversed = times[1:] < times[:-1]
+        is_reversed[ends[:-1] - 1] = False
+        order: IntArray | slice = slice(None)
+        if is_reversed.any():
+            order = np.lexsort([times, np.arange(len(ends)).repeat(np.diff(ends, prepend=0))])
+        for index, column in enumerate(columns):
+            values = column[order]
+            is_present = ~np.isnan(values)
+            present_times = times[order][is_present]
+            records = np.empty((len(present_times), 3), np.int64)
+            records[:, 0] = np.diff(present_times, prepend=0)
+            records[:, 1] = np.diff(line_numbers[order][is_present], prepend=0)
+            records[:, 2] = values[is_present].view(np.int64)
+            present_ends = ends - np.flatnonzero(~is_present).searchsorted(ends)
+            series = [group_series[index] for _, group_series in groups]
+            self._write_blocks(records, series, present_ends.tolist())
 
     def iterate_samples(
         self, parts: Sequence[Series], *, start: int = 0, interval: int = 1
@@ -96,33 +110,36 @@ class SampleStore:
         Times that are nearest to the same `start + i * interval` are in the same window.
         """
         blocks = sorted(
-            (*part.blocks[offset : offset + 4], index)
+            (*part.blocks[offset : offset + _BLOCK_FIELDS], index)
             for index, part in enumerate(parts)
-            for offset in range(0, len(part.blocks), 4)
+            for offset in range(0, len(part.blocks), _BLOCK_FIELDS)
         )
-        pending: list[Samples] = []
-        sample_count = 0
-        for block, next_block in pairwise([*blocks, ()]):
-            _, block_count, offset, size, index = block
-            pending.append(self._read_block(parts[index], index, block_count, offset, size))
+        rest, first_index, sample_count = None, 0, 0
+        for end_index, (_, _, block_count, *_) in enumerate(blocks, 1):
             sample_count += block_count
-            if next_block and sample_count < WINDOW_SAMPLES:
+            if end_index < len(blocks) and sample_count < WINDOW_SAMPLES:
                 continue
-            samples = Samples(*map(np.concatenate, zip(*pending, strict=True)))
-            if not _is_sorted(samples.times):
+            samples = self._read_blocks(parts, blocks[first_index:end_index])
+            if rest:
+                samples = Samples._make(map(np.concatenate, zip(rest, samples, strict=True)))
+            if (samples.times[1:] < samples.times[:-1]).any():
                 samples = samples.select_rows(np.argsort(samples.times, kind="stable"))
             end = len(samples.times)
-            if next_block:
-                limit = next_block[0] - (next_block[0] - start + interval // 2) % interval
+            for next_time, *_ in blocks[end_index : end_index + 1]:
+                limit = next_time - (next_time - start + interval // 2) % interval
                 end = int(samples.times.searchsorted(limit))
             yield samples.select_rows(slice(end))
-            pending, sample_count = [samples.select_rows(slice(end, None))], 0
+            rest, first_index, sample_count = samples.select_rows(slice(end, None)), end_index, 0
 
-    def _write_block(self, series: Series, rows: IntArray) -> None:
-        """`rows` is [3, samples]: the times, the line numbers and the bits of the values."""
-        encoded = rows.copy()
-        encoded[:2, 1:] -= rows[:2, :-1]
-        data = _CODEC.compress(encoded)
+    def _write_blocks(self, records: IntArray, series: list[Series], ends: list[int]) -> None:
+        """A record has the steps of the time and of the line number, and the bits of the value."""
+        blocks = [
+            (part, first, min(first + _BLOCK_SAMPLES, end))
+            for part, (start, end) in zip(series, pairwise([0, *ends]), strict=True)
+            for first in range(start, end, _BLOCK_SAMPLES)
+        ]
+        contents = [_CODEC.compress(records[first:end], asbytes=True) for _, first, end in blocks]
+        data = b"".join(contents)
         with self._lock:
             offset, self._size = self._size, self._size + len(data)
         try:
@@ -133,19 +150,31 @@ class SampleStore:
                 f"cannot write a temporary file in {tempfile.gettempdir()}: {error}; "
                 "set TMPDIR to a directory with 10 free bytes for each value"
             ) from error
-        series.blocks.extend((rows[0, 0], rows.shape[1], offset, len(data)))
+        starts = records[:, :2].cumsum(axis=0)[[first for _, first, _ in blocks]].tolist()
+        for (part, first, end), content, start in zip(blocks, contents, starts, strict=True):
+            part.blocks.extend((*start, end - first, offset, len(content)))
+            offset += len(content)
 
-    def _read_block(
-        self, series: Series, index: int, count: int, offset: int, size: int
-    ) -> Samples:
-        data = _CODEC.decompress(os.pread(self._file.fileno(), size, offset), 24 * count)
-        times, line_numbers, bits = np.frombuffer(data, np.int64).reshape(3, count)
-        values = bits.view(np.float64)
-        samples = Samples(times.cumsum(), values, line_numbers.cumsum(), np.full(count, index))
-        if series.overflow_codes:
-            return samples.select_rows(~np.isin(values, series.overflow_codes))
-        return samples
-
-
-def _is_sorted(times: IntArray) -> bool:
-    return bool((times[1:] >= times[:-1]).all())
+    def _read_blocks(self, parts: Sequence[Series], blocks: list[tuple[int, ...]]) -> Samples:
+        descriptor = self._file.fileno()
+        data = bytearray().join(
+            _CODEC.decompress(os.pread(descriptor, size, offset), 24 * count, asbytes=True)
+            for _, _, count, offset, size, _ in blocks
+        )
+        records = np.frombuffer(data, np.int64).reshape(-1, 3)
+        first_times, first_lines, counts, _, _, indices = np.array(blocks).T
+        first_rows = counts.cumsum() - counts
+        times, line_numbers = (
+            (sums := steps.cumsum()) + (firsts - sums[first_rows]).repeat(counts)
+            for steps, firsts in ((records[:, 0], first_times), (records[:, 1], first_lines))
+        )
+        values = records[:, 2].view(np.float64).copy()
+        samples = Samples(times, values, line_numbers, indices.repeat(counts))
+        codes = {code for index in set(indices.tolist()) for code in parts[index].overflow_codes}
+        if not codes:
+            return samples
+        is_valid = np.ones(len(values), bool)
+        for code in codes:
+            has_code = np.array([code in part.overflow_codes for part in parts])
+            is_valid &= (values != code) | ~has_code[samples.series_indices]
+        return samples.select_rows(is_valid)

@@ -1,8 +1,9 @@
 """The sensors' series in a wide table (a column per sensor) or a long one (a row per reading)."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 import pyarrow.compute as pc
@@ -31,7 +32,7 @@ from rokstad.importer.numbers import (
     parse_values,
 )
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.samples import SampleStore, Series
+from rokstad.importer.samples import RowGroup, SampleStore, Series
 from rokstad.importer.stated_zones import assign_zone_role
 from rokstad.importer.table import Column, Logger, Table, TableInfo, format_names
 from rokstad.importer.time_column import TimeColumn, parse_time_column
@@ -75,6 +76,7 @@ class TableParser:
         self._columns: dict[int, _ReadingsColumn] = {}
         # By the sensor column's text, the logger, the unit and the index of the column.
         self._series: dict[tuple[str, Logger, str, int], Series] = {}
+        self._series_by_group: dict[Hashable, list[Series]] = {}
 
     def parse_chunk(self, table: Table, later_chunks: Iterable[Table]) -> None:
         """Add the samples of `table`. `later_chunks` are read only if its dates are ambiguous."""
@@ -115,7 +117,8 @@ class TableParser:
         columns = dict(sorted(self._columns.items()))
         counts, codes = Counter[float](), {}
         for index, column in columns.items():
-            codes[index] = list_overflow_codes(self.info.logger, column.maximum, self._options)
+            overflow_codes = list_overflow_codes(self.info.logger, column.maximum, self._options)
+            codes[index] = [code for code in overflow_codes if code in column.code_counts]
             sentinels = {*codes[index], *list_error_codes(self._options)}
             counts.update({code: n for code, n in column.code_counts.items() if code in sentinels})
         for sentinel, count in counts.items():
@@ -226,26 +229,38 @@ class TableParser:
         values: dict[Column, FloatArray],
     ) -> None:
         table, unit_column = mapping.table, mapping.get_column(Role.UNIT)
-        indices = {column: index for index, column in enumerate(table.columns)}
-        unresolved = []
+        indices = tuple(i for i, column in enumerate(table.columns) if column in values)
+        times, later_times = time_column.candidates.T
+        if has_repeated_hour := bool((times != later_times).any()):
+            times = times.copy()
+        unresolved, group_rows = [], []
+        row_groups: list[RowGroup] = []
         for key, rows in groups.items():
-            if not table.is_last and (row_count := time_column.count_unresolved_rows(rows)):
-                unresolved.append(rows[-row_count:])
-                if not len(rows := rows[:-row_count]):
-                    continue
-            group_name, logger = sensor_ids.get(key[0], key[0]), build_logger(mapping, key)
-            times = time_column.resolve_times(rows, values.values())
+            if has_repeated_hour:
+                if not table.is_last and (row_count := time_column.count_unresolved_rows(rows)):
+                    unresolved.append(rows[-row_count:])
+                    if not len(rows := rows[:-row_count]):
+                        continue
+                times[rows] = time_column.resolve_times(rows, values.values())
             for unit, unit_rows in _group_by_unit(table, unit_column, rows).items():
-                unit_times = times if unit_rows is rows else times[rows.searchsorted(unit_rows)]
-                line_numbers, columns = table.line_numbers[unit_rows], {}
-                for column, column_values in values.items():
-                    series_key = (group_name, logger, unit, indices[column])
-                    if series_key not in self._series:
-                        self._series[series_key] = Series(
-                            self.info, int(line_numbers[0]), logger, unit or column.get_unit()
+                identity = (key, unit, tuple(mapping.constants[key]), indices)
+                if identity not in self._series_by_group:
+                    group_name = sensor_ids.get(key[0], key[0])
+                    logger = build_logger(mapping, key)
+                    line_number = int(table.line_numbers[unit_rows[0]])
+                    self._series_by_group[identity] = [
+                        self._series.setdefault(
+                            (group_name, logger, unit, index),
+                            Series(self.info, line_number, logger, unit or column.get_unit()),
                         )
-                    columns[self._series[series_key]] = column_values[unit_rows]
-                self._store.add_rows(unit_times, line_numbers, columns)
+                        for index, column in zip(indices, values, strict=True)
+                    ]
+                group_rows.append(unit_rows)
+                row_groups.append((len(unit_rows), self._series_by_group[identity]))
+        if row_groups and values:
+            rows = np.concatenate(group_rows)
+            columns = [each[rows] for each in values.values()]
+            self._store.add_rows(times[rows], table.line_numbers[rows], columns, row_groups)
         self._unresolved_rows = None
         if unresolved:
             self._unresolved_rows = table.select_rows(np.sort(np.concatenate(unresolved)))
@@ -300,10 +315,15 @@ def _group_rows(table: Table, columns: list[Column | None], rows: IntArray) -> _
         return {(): rows}
     texts, parts = [""], [rows]
     if columns[0]:
-        encoded = table.convert_to_text(columns[0], rows).combine_chunks().dictionary_encode()
+        cells = table.convert_to_text(
+            columns[0], None if len(rows) == len(table.line_numbers) else rows
+        )
+        encoded = cells.combine_chunks().dictionary_encode()
         texts, indices = encoded.dictionary.to_pylist(), encoded.indices.to_numpy()
-        boundaries = np.bincount(indices).cumsum()[:-1]
-        parts = np.split(rows[np.argsort(indices, kind="stable")], boundaries)
+        # NumPy sorts 16-bit integers by radix.
+        order = np.argsort(indices.astype(np.min_scalar_type(len(texts))), kind="stable")
+        rows, ends = rows[order], np.bincount(indices).cumsum().tolist()
+        parts = [rows[start:end] for start, end in pairwise([0, *ends])]
     return {
         (text, *key): group
         for text, part in zip(texts, parts, strict=True)
