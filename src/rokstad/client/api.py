@@ -21,6 +21,7 @@ from rokstad.client.arguments import (
     convert_scalar,
     format_step,
 )
+from rokstad.client.entries import EntryMethods
 from rokstad.client.failover import NodePool, ResponseFile
 from rokstad.client.settings import load_client_settings
 from rokstad.client.tables import (
@@ -162,7 +163,7 @@ class ExpectedValues:
     neighbours: dict[str, float]
 
 
-class Client:
+class Client(EntryMethods):
     """A client of a cluster's HTTP API that fails over between nodes.
 
     Methods raise `InvalidInputError` for a refused request, and `UnavailableError` if no node

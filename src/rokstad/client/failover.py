@@ -14,7 +14,7 @@ import httpx
 
 from rokstad.client.probes import NodeProber
 from rokstad.client.transport import Transport
-from rokstad.errors import InvalidInputError, UnavailableError
+from rokstad.errors import ConflictError, InvalidInputError, UnavailableError
 from rokstad.net.tls import ReloadingContext
 
 _Item = TypeVar("_Item")
@@ -164,4 +164,5 @@ def _raise_for_status(response: httpx.Response) -> None:
         detail = f"HTTP status {response.status_code}"
     if response.is_server_error or response.status_code == httpx.codes.TOO_MANY_REQUESTS:
         raise UnavailableError(detail)
-    raise InvalidInputError(detail)
+    is_conflict = response.status_code == httpx.codes.CONFLICT
+    raise (ConflictError if is_conflict else InvalidInputError)(detail)

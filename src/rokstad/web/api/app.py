@@ -18,6 +18,7 @@ from rokstad.errors import ConflictError, InvalidFieldError, InvalidInputError, 
 from rokstad.web.api.admission import Admission
 from rokstad.web.api.annotations import create_annotation_router
 from rokstad.web.api.changes import guard_changes
+from rokstad.web.api.entries import create_entry_router
 from rokstad.web.api.extremes import create_extremes_router
 from rokstad.web.api.formulas import create_formula_router
 from rokstad.web.api.limits import MAX_BODY_BYTES
@@ -92,6 +93,7 @@ def create_app(
         create_register_router(context, delivery, admission, abandon),
         create_formula_router(context, delivery, admission),
         create_annotation_router(delivery, admission),
+        create_entry_router(context, delivery),
         *routers,
     ):
         # The dependency only declares the scheme in the OpenAPI document.

@@ -23,6 +23,8 @@ MAX_QUERIED_SENSORS = 250_000
 MAX_EDITED_SENSORS = 1000
 # A Parquet footer is built in the node's memory, and reaches about 15 MiB at this size.
 MAX_PARQUET_ROWS = 500_000_000
+# The batches of loads that are being stored, each of which holds about 20 MB.
+MAX_LOAD_BATCHES = 16
 MAX_HEADER_BYTES = 64 << 10
 # By default, nginx refuses a response whose headers exceed 4 KiB.
 MAX_SNAPSHOT_HEADER_BYTES = 3 << 10

@@ -11,6 +11,7 @@ from fastapi import HTTPException, Request, status
 from fastapi.responses import JSONResponse
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from rokstad.delivery.entry_views import BATCH_PATH
 from rokstad.web.api.limits import (
     MAX_BODY_VALUES,
     MAX_FIELD_COUNT,
@@ -44,6 +45,8 @@ class RequestShapeMiddleware:
             await JSONResponse({"detail": detail}, status.HTTP_400_BAD_REQUEST)(
                 scope, receive, send
             )
+        elif scope["path"] == BATCH_PATH:  # Its body is binary.
+            await self._app(scope, receive, send)
         else:
             await self._app(scope, receive_validated, send)
 
