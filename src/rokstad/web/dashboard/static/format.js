@@ -10,13 +10,26 @@ export function formatCount(count, noun) {
 }
 
 // Returns the number of decimals that keeps a value within its error bound. Quantization leaves
-// only a thousandth of the bound for rounding.
+// only a thousandth of the bound for rounding. For an exact value, that is Infinity.
 export function countDecimals({ error_bound: bound }) {
   return Math.max(Math.ceil(Math.log10(500 / bound)), 0);
 }
 
+export function formatExact(value) {
+  return `${Number(value)}`;
+}
+
+// Returns whether `value` has no error but that of float64 arithmetic at `decimalCount` decimals.
+function isRoundingOnly(value, decimalCount) {
+  return decimalCount > 15 - Math.log10(Math.abs(value) || 1);
+}
+
 export function formatValue(value, decimalCount = 2) {
-  return value == null ? UNKNOWN : Number(value).toFixed(decimalCount);
+  if (value == null) return UNKNOWN;
+  if (decimalCount === Infinity) return formatExact(value);
+  return isRoundingOnly(value, decimalCount) || decimalCount > 100
+    ? formatExact(Number(value).toPrecision(10))
+    : Number(value).toFixed(decimalCount);
 }
 
 export function formatReading({ latest, unit }) {
@@ -47,7 +60,7 @@ export function formatSentence(message) {
 }
 
 export function formatKind({ kind, unit }) {
-  return unit ? `${kind} (${unit})` : kind;
+  return unit && unit !== kind ? `${kind} (${unit})` : kind;
 }
 
 // Returns a suffix for the time of a reading or an interval, which is empty if that is exact.

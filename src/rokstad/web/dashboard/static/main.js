@@ -1,7 +1,7 @@
 // Routing and polling. A view is { elements, refresh(fleet) }, created from the URL fragment.
 
 import { createAlarmBadges } from "./alarm-list.js";
-import { ConnectionError, getResource, session, verifySession } from "./api.js";
+import { ConnectionError, getResource, isRecorder, session, verifySession } from "./api.js";
 import { createElement, createHeading } from "./dom.js";
 import { exportDraft, importDraft } from "./drafts.js";
 import { findFailoverUrl } from "./failover.js";
@@ -24,6 +24,7 @@ import { attachTimeZoneSelect } from "./time-zone-select.js";
 import { createAlarmsView } from "./views/alarms.js";
 import { createCompareView } from "./views/compare.js";
 import { createDamView } from "./views/dam.js";
+import { createEntryView } from "./views/entry.js";
 import { createExtremesView } from "./views/extremes.js";
 import { createFleetView } from "./views/fleet.js";
 import { createLinksView, createLinkView } from "./views/link.js";
@@ -37,6 +38,7 @@ const OUTDATED_AFTER_MS = 20000;
 const VIEW_CONSTRUCTORS = {
   fleet: createFleetView,
   dam: createDamView,
+  entry: createEntryView,
   extremes: createExtremesView,
   link: createLinkView,
   links: createLinksView,
@@ -211,6 +213,7 @@ function checkUpdateAge() {
 const intervals = [setInterval(checkUpdateAge, 1000), setInterval(checkSession, POLL_INTERVAL_MS)];
 const applyTimeZone = attachTimeZoneSelect(findElement("#time-zone"), openRoute);
 findElement("#sign-out").onclick = signOut;
+if (isRecorder) findElement("nav").append(createElement("a", { href: "#entry" }, "Enter"));
 if (session.role === "admin") {
   findElement("nav").append(createElement("a", { href: "#tokens" }, "Tokens"));
 }

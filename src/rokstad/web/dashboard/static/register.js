@@ -11,6 +11,7 @@ import {
 import { createTextField, FieldError, openDialog, readNumber } from "./dialog.js";
 import { createAnchor, createButton, createCaption, createElement, createPanel } from "./dom.js";
 import { formatDuration, formatLabel } from "./format.js";
+import { isRadioLink } from "./sensor-list.js";
 import { createTable, createTimeColumn } from "./table.js";
 import { formatTime } from "./time.js";
 
@@ -91,11 +92,12 @@ export function confirmAbandonment({ sensor_id: id }) {
   });
 }
 
-function renderSpecification(
-  { error_bound: bound, unit, interval_seconds: interval, valid_min: minimum, valid_max: maximum },
-) {
+function renderSpecification(installation) {
+  const { link, error_bound: bound, unit, interval_seconds: interval } = installation;
+  const { valid_min: minimum, valid_max: maximum } = installation;
+  const schedule = isRadioLink(link) || interval > 1 ? ` every ${formatDuration(interval)}` : "";
   return [
-    `±${bound} ${unit} every ${formatDuration(interval)}`,
+    `${isRadioLink(link) ? `±${bound} ` : ""}${unit}${schedule}`,
     (minimum ?? maximum) !== null &&
     createCaption(`valid from ${minimum ?? "−∞"} to ${maximum ?? "∞"}`),
   ];
@@ -117,7 +119,10 @@ function renderChange({ action, user, recorded_at: time, reason, fields }) {
 const COLUMNS = [
   createTimeColumn("Installed", (row) => row.start),
   createTimeColumn("Removed", (row) => row.end),
-  { title: "Link", render: ({ link }) => createAnchor("link", link) },
+  {
+    title: "Link",
+    render: ({ link }) => (isRadioLink(link) ? createAnchor("link", link) : "No radio"),
+  },
   { title: "Readings", render: renderSpecification },
   {
     title: "Attributes",

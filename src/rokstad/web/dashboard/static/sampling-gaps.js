@@ -2,6 +2,7 @@
 
 // The resolution of a phase, which is finer than one second of the longest sampling interval.
 const TICKS_PER_INTERVAL = 2 ** 20;
+const BREAK_FACTOR = 5;
 
 // Returns the runs of consecutive rows that satisfy `predicate`.
 export function findRuns(rows, predicate) {
@@ -68,4 +69,17 @@ export function removeSamplingPauses(rows) {
   return rows.filter((row) => gaps.has(row) || !isEmpty(row)).map((row) =>
     gaps.has(row) ? row : { ...row, no_reading_count: 0 }
   );
+}
+
+// Entered readings have no rows between them. Returns `rows` with an empty one in each pause that
+// is much longer than those around it, so that no line spans a logger's outage.
+export function insertBreaks(rows) {
+  const getSpacing = (index) => rows[index]?.start - rows[index - 1]?.start;
+  return rows.flatMap((row, index) => {
+    const others = [-2, -1, 1, 2].map((offset) => getSpacing(index + offset)).filter(Boolean);
+    const usual = Math.max(row.intervalSeconds, others.sort((a, b) => a - b).at(-2) ?? Infinity);
+    if (!(getSpacing(index) > BREAK_FACTOR * usual)) return row;
+    const { end } = rows[index - 1];
+    return [{ start: end, end: row.start, min: null, mean: null, max: null }, row];
+  });
 }

@@ -1,6 +1,6 @@
 // Sensors with their newest readings.
 
-import { getResource } from "./api.js";
+import { getResource, isRecorder } from "./api.js";
 import { createFilter } from "./controls.js";
 import { createAnchor, createBadge, createElement, createPanel } from "./dom.js";
 import {
@@ -14,6 +14,11 @@ import {
 import { createTable, createTimeColumn } from "./table.js";
 import { convertToSeconds } from "./time.js";
 import { getLinkTime } from "./time-plot.js";
+
+// A sensor without a radio has the `link` "", and is stored in a group with a name like this.
+export function isRadioLink(link) {
+  return link !== "" && !link.startsWith("no-radio:");
+}
 
 // A retirement can be scheduled. Its time is link time, which stops with the gateway, so the
 // browser's clock also counts for a sensor without a current value.
@@ -33,19 +38,36 @@ export async function loadSensors(selectors) {
   ]);
   const readingsById = new Map(readings.map((reading) => [reading.sensor_id, reading]));
 
+  const isSource = ({ dam, formula }, link) => formula || link.startsWith(`no-radio:${dam}`);
+
   function findProblem(sensor, latest) {
     if (isRetired(sensor, latest)) return "Retired";
-    if (unavailableLinks.includes(sensor.link)) return "Unavailable";
+    const isUnavailable = sensor.link === ""
+      ? latest.timestamp == null && unavailableLinks.some((link) => isSource(sensor, link))
+      : unavailableLinks.includes(sensor.link);
+    if (isUnavailable) return "Unavailable";
     if (latest.timestamp == null) return "No data";
+    if (latest.state === "invalid") return "Invalid";
     if (latest.value === null) return "No sample";
     if (latest.is_invalid) return "Invalid";
-    return latest.is_stale ? "Stale" : null;
+    if (!latest.is_stale) return null;
+    return sensor.link === "" && !sensor.formula ? "Overdue" : "Stale";
   }
 
   return sensors.map((sensor) => {
     const latest = readingsById.get(sensor.sensor_id) ?? {};
     return { ...sensor, latest, problem: findProblem(sensor, latest) };
   });
+}
+
+export function acceptsEntries({ link, formula, problem }) {
+  return isRecorder && link === "" && !formula && problem !== "Retired";
+}
+
+// Returns how the readings of `sensor` reach the cluster.
+export function formatSource({ link, formula, mode }) {
+  if (link !== "") return formatLabel(mode);
+  return formula ? "Computed" : "Entered";
 }
 
 export function renderValue({ latest, unit, problem }) {
@@ -55,7 +77,9 @@ export function renderValue({ latest, unit, problem }) {
   }
   if (problem === null) return text;
   const badge = createBadge(problem, problem === "Retired" ? "" : "warning");
-  const value = latest.value != null && [" ", createElement("s", {}, text)];
+  // An overdue reading is still the last one that was taken.
+  const tag = problem === "Overdue" ? "span" : "s";
+  const value = latest.value != null && [" ", createElement(tag, {}, text)];
   return createElement("span.stale", {}, badge, value);
 }
 
@@ -103,7 +127,7 @@ const COLUMNS = [
     render: ({ latest }) => formatDuration(latest.age),
   },
   { title: "Drift", style: "number", key: (sensor) => sensor.drift_score, render: renderDrift },
-  { title: "Coding", key: (sensor) => formatLabel(sensor.mode) },
+  { title: "Coding", key: formatSource },
   { title: "Loss", style: "number", key: (sensor) => sensor.loss, render: renderLoss },
   { title: "Retries", style: "number", key: (row) => row.retries_per_block, render: formatRetries },
   { title: "Airtime", style: "number", key: (row) => row.airtime_share, render: formatAirtime },
@@ -118,8 +142,11 @@ export function createSensorList() {
 
   function showSensors(newSensors) {
     sensors = newSensors;
-    const isMatch = ({ sensor_id: id, kind, description, problem, is_weak: isWeak }) =>
-      filter.isMatch(id, kind, description, problem, isWeak ? "weak" : "");
+    const isMatch = (sensor) => {
+      const { sensor_id: id, kind, description, problem, is_weak: isWeak, link } = sensor;
+      const source = link === "" ? formatSource(sensor) : "";
+      return filter.isMatch(id, kind, description, problem, isWeak ? "weak" : "", source);
+    };
     table.setRows(sensors.filter(isMatch));
   }
 

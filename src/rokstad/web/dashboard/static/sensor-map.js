@@ -75,7 +75,8 @@ export function createSensorMap() {
   function showSensors(newSensors, newAlarms) {
     sensors = newSensors.filter((sensor) => sensor.problem !== "Retired");
     alarms = newAlarms;
-    const kinds = new Set(sensors.map(formatKind));
+    const positioned = sensors.filter((sensor) => sensor.position !== null);
+    const kinds = new Set((positioned.length > 0 ? positioned : sensors).map(formatKind));
     for (const option of kindSelect.options) kinds.delete(option.value);
     addOptions(kindSelect, [...kinds].sort().map((kind) => [kind, kind]));
     return drawMap();

@@ -18,6 +18,7 @@ import { createTimePlot, getLinkTime } from "./time-plot.js";
 
 // Returns the range that was sampled after the newest verified reading, or null.
 function getPendingRange(sensor) {
+  if (sensor.link === "") return null;
   if (sensor.problem === "Retired" || sensor.latest.timestamp == null) return null;
   const now = getLinkTime(sensor);
   return sensor.age > 1 ? [now - sensor.age + 1, now] : null;

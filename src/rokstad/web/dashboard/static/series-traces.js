@@ -6,6 +6,7 @@ import { LIMIT_LABELS } from "./rule-labels.js";
 import { findRuns } from "./sampling-gaps.js";
 import { formatInstant } from "./time.js";
 
+const MAX_MARKER_COUNT = 200;
 const RANGE_STYLES = {
   no_reading: { name: "No sample", color: "#8794a0" },
   undecoded: { name: "Undecoded, being requested", color: "#f2b233" },
@@ -17,7 +18,11 @@ const RANGE_STYLES = {
 
 export function createLineTrace(sensor, rows, line) {
   const values = rows.map((row) => (Number.isFinite(row.mean) ? row.mean : null));
-  const isIsolated = (index) => values[index - 1] == null && values[index + 1] == null;
+  // A line alone would not show when a sensor without a radio was read.
+  const isSparse = sensor.link === "" && rows.length <= MAX_MARKER_COUNT;
+  const isIsolated = (index) =>
+    isSparse || (values[index - 1] == null && values[index + 1] == null);
+  const format = sensor.link === "" ? ".10~r" : `.${countDecimals(sensor)}f`;
   return {
     name: escapeLabel(sensor.sensor_id),
     x: rows.map((row) => row.x),
@@ -28,7 +33,7 @@ export function createLineTrace(sensor, rows, line) {
       : "lines",
     marker: { size: values.map((_, index) => (isIsolated(index) ? 5 : 0)), line: { width: 0 } },
     line,
-    hovertemplate: `%{y:.${countDecimals(sensor)}f} at %{customdata}`,
+    hovertemplate: `%{y:${format}} at %{customdata}`,
   };
 }
 

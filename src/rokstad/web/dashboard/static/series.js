@@ -3,7 +3,7 @@
 import { getResource } from "./api.js";
 import { formatDuration } from "./format.js";
 import { getParameter } from "./route.js";
-import { removeSamplingPauses } from "./sampling-gaps.js";
+import { insertBreaks, removeSamplingPauses } from "./sampling-gaps.js";
 import {
   convertFromLocal,
   convertToLocal,
@@ -82,27 +82,56 @@ export function selectInstallations(installations, [start, end]) {
   return overlapping.length > 0 ? overlapping : installations.slice(-1);
 }
 
+function countRows(intervals) {
+  const states = ["ok", "no_reading", "undecoded", "lost", "invalid"];
+  return intervals.flatMap((row) => states.map((state) => row[`${state}_count`] ?? 0))
+    .reduce((sum, count) => sum + count, 0);
+}
+
+// Returns a reading as the interval of its second.
+function convertToInterval(reading) {
+  const state = reading.is_invalid ? "invalid" : reading.state;
+  const value = state === "invalid" ? null : reading.value;
+  const counts = { ok_count: 0, no_reading_count: 0, undecoded_count: 0, lost_count: 0 };
+  if (value !== null) counts.ok_count = 1;
+  return { ...reading, ...counts, [`${state}_count`]: 1, min: value, mean: value, max: value };
+}
+
+// Resolves to the grid and its intervals. The few readings of sensors without a radio are loaded
+// one by one instead, so that each is drawn with its own time and value.
+async function loadIntervals(sensors, range, minimumStep) {
+  const unit = getParameter("step");
+  const isCalendar = unit === "day" || unit === "month";
+  const grid = isCalendar ? createCalendarGrid(unit) : createFixedGrid(range, minimumStep ?? 1);
+  const query = { sensor: sensors.map((sensor) => sensor.sensor_id), format: "json" };
+  const { readings } = await getResource("readings", { ...query, ...createGridQuery(grid, range) });
+  const isSparse = sensors.every(({ link }) => link === "") &&
+    countRows(readings) <= MAX_POINT_COUNT * sensors.length;
+  if (!isSparse || isCalendar || minimumStep !== null) return { grid, isCalendar, readings };
+  const [start, end] = range.map(convertToTimestamp);
+  const column = ["is_invalid", "time_error_seconds"];
+  const exact = await getResource("readings", { ...query, start, end, column });
+  return { grid: createFixedGrid([0, 1], 1), readings: exact.readings.map(convertToInterval) };
+}
+
 // `splitByUnit(sensor)` returns a copy of `sensor` for each unit that it had in the range, newest
 // first. `getRows(sensor)` returns its intervals, each with its `start` and `end` in seconds. Only
 // those wholly in `sensor.unit` have values. `getPoints(sensor)` returns them as `positionRows` does.
-export async function loadSeries(sensors, range, minimumStep = 1) {
-  const unit = getParameter("step");
-  const isCalendar = unit === "day" || unit === "month";
-  const grid = isCalendar ? createCalendarGrid(unit) : createFixedGrid(range, minimumStep);
-  const query = {
-    sensor: sensors.map((sensor) => sensor.sensor_id),
-    ...createGridQuery(grid, range),
-  };
-  const [{ readings }, { installations }] = await Promise.all([
-    getResource("readings", { ...query, format: "json" }),
-    getResource("installations", { sensor: query.sensor }),
+export async function loadSeries(sensors, range, minimumStep = null) {
+  const ids = sensors.map((sensor) => sensor.sensor_id);
+  const [{ grid, isCalendar, readings }, { installations }] = await Promise.all([
+    loadIntervals(sensors, range, minimumStep),
+    getResource("installations", { sensor: ids }),
   ]);
+  const query = { sensor: ids, ...createGridQuery(grid, range) };
   const rows = readings.map((row) => {
     const start = convertToSeconds(row.timestamp);
     return { ...row, start, end: grid.getEdge(start, 1) };
   });
-  const isAggregated = isCalendar ||
-    (range[1] - range[0]) * sensors.length > MAX_DOWNLOAD_ROW_COUNT;
+  const rowCount = sensors.every(({ link }) => link === "")
+    ? countRows(readings)
+    : (range[1] - range[0]) * sensors.length;
+  const isAggregated = isCalendar || rowCount > MAX_DOWNLOAD_ROW_COUNT;
   const csvRows = isAggregated
     ? {}
     : { step: null, column: ["flag", "note", "time_error_seconds"] };
@@ -132,7 +161,7 @@ export async function loadSeries(sensors, range, minimumStep = 1) {
     isEveryReading: query.step === 1,
     splitByUnit,
     getRows,
-    getPoints: (sensor) => positionRows(getRows(sensor), grid, range),
+    getPoints: (sensor) => positionRows(insertBreaks(getRows(sensor)), grid, range),
     description: grid.description,
     csvQuery: { ...query, ...csvRows },
   };

@@ -6,7 +6,7 @@ import { patchChildren } from "./patch.js";
 import { getParameter, setParameters } from "./route.js";
 import { formatTime } from "./time.js";
 
-const collator = new Intl.Collator("en", { numeric: true });
+export const collator = new Intl.Collator("en", { numeric: true });
 
 // An unknown key comes last in either order.
 function compareKeys(first, second, isDescending) {

@@ -11,7 +11,7 @@ import {
   listInstants,
 } from "./time.js";
 
-const BOUNDS = { min: "1970-01-02T00:00", max: "9999-01-01T00:00" };
+const BOUNDS = { min: "1900-01-01T00:00", max: "9999-01-01T00:00" };
 
 function listEnteredInstants({ value, validity }) {
   return value && validity.valid ? listInstants(convertToSeconds(`${value}Z`)) : [];

@@ -14,6 +14,9 @@ import { createTimeAxis } from "./time-axis.js";
 import { createRangeFields, readRange } from "./time-fields.js";
 
 const MIN_SAMPLE_COUNT = 20;
+const MIN_SPARSE_INTERVAL_SECONDS = 600;
+// The share of the range that is left beside the first and the last entered reading.
+const MARGIN = 0.01;
 const SPANS = new Map([
   ["5 min", 300],
   ["Hour", HOUR],
@@ -31,9 +34,15 @@ function getFixedRange() {
   return start < end ? [start, end] : null;
 }
 
+// A sensor without a radio can have any spacing, unless it is computed from fast ones.
+function isSparse({ link, formula, interval_seconds: interval }) {
+  return link === "" && (!formula || interval >= MIN_SPARSE_INTERVAL_SECONDS);
+}
+
 // The default is an hour, or longer if that has too few samples of the slowest of `sensors`.
 function getSpanName(sensors) {
   if (SPANS.has(getParameter("span"))) return getParameter("span");
+  if (sensors.length > 0 && sensors.every(isSparse)) return "All";
   const minimum = Math.max(
     HOUR,
     ...sensors.map((sensor) => MIN_SAMPLE_COUNT * sensor.interval_seconds),
@@ -49,11 +58,15 @@ export function getLinkTime({ latest }) {
 function getFollowingRange(sensors) {
   const sampled = sensors.filter(({ latest }) => latest.timestamp != null);
   if (sampled.length === 0) throw new Error("No readings are available.");
-  const end = Math.max(...sampled.map(getLinkTime));
+  const getEnd = (sensor) =>
+    sensor.link === "" ? convertToSeconds(sensor.latest.timestamp) + 1 : getLinkTime(sensor);
+  const end = Math.max(...sampled.map(getEnd));
   const starts = sampled.map((sensor) =>
     convertToSeconds(sensor.series_start ?? sensor.latest.timestamp)
   );
-  return [Math.max(end - SPANS.get(getSpanName(sensors)), Math.min(...starts)), end];
+  const start = Math.max(end - SPANS.get(getSpanName(sensors)), Math.min(...starts));
+  const margin = sampled.every(isSparse) ? Math.ceil(Math.max(MARGIN * (end - start), 60)) : 0;
+  return [start - margin, end + margin];
 }
 
 // `loadFigure(range)` resolves to { traces, layout, description, csvQuery }, or to null if there

@@ -3,26 +3,30 @@ import { createAlarmLog } from "../alarm-log.js";
 import { createAnnotationList } from "../annotations.js";
 import { createAnchor, createCaption, createElement, createHeading, createTile } from "../dom.js";
 import { createDriftPlot } from "../drift-plot.js";
+import { openEntryForm } from "../entry-form.js";
 import { formatDuration, formatLabel, formatTimeError, UNKNOWN } from "../format.js";
 import { patchChildren } from "../patch.js";
 import { createRegister } from "../register.js";
 import { createSensorRuleList } from "../rule-list.js";
 import {
+  acceptsEntries,
   formatAirtime,
   formatRetries,
+  formatSource,
   loadSensors,
   renderDrift,
   renderLoss,
   renderValue,
 } from "../sensor-list.js";
 import { createSeriesPlot } from "../series-plot.js";
+import { createEntryList, createFormulaList } from "../sources.js";
 import { formatTime } from "../time.js";
 import { getLinkTime } from "../time-plot.js";
 
 function createTiles(sensor) {
   const { latest, position } = sensor;
   const coordinates = position?.map((coordinate) => coordinate.toFixed(1)).join(", ");
-  return [
+  const tiles = [
     createTile(
       "Newest value",
       renderValue(sensor),
@@ -31,10 +35,15 @@ function createTiles(sensor) {
     createTile(
       "Age",
       formatDuration(latest.age),
-      `sampled every ${formatDuration(sensor.interval_seconds)}`,
+      (sensor.link !== "" || sensor.interval_seconds > 1) &&
+        `sampled every ${formatDuration(sensor.interval_seconds)}`,
     ),
-    createTile("Drift", renderDrift(sensor), "from its expected value"),
     createTile("Position", coordinates ?? UNKNOWN, "x, y, z in metres"),
+  ];
+  if (sensor.link === "") return [...tiles, createTile("Source", formatSource(sensor))];
+  return [
+    ...tiles,
+    createTile("Drift", renderDrift(sensor), "from its expected value"),
     createTile(
       "Coding",
       formatLabel(sensor.mode),
@@ -63,12 +72,17 @@ export function createSensorView(id) {
   let linkTime = 0;
   const notes = createAnnotationList(selectors, plot.getRange, () => linkTime);
   const register = createRegister(id);
-  const panels = [plot, alarmList, driftPlot, ruleList, notes, register, log].map(({ element }) =>
-    element
-  );
+  const entries = createEntryList();
+  const formulas = createFormulaList(id);
+  const panels = [plot, entries, formulas, alarmList, driftPlot, ruleList, notes, register, log];
+  const entryButton = createElement("button.primary", { hidden: true }, "Enter reading…");
 
   return {
-    elements: [createHeading(id, caption), tiles, ...panels],
+    elements: [
+      createHeading(id, caption, entryButton),
+      tiles,
+      ...panels.map(({ element }) => element),
+    ],
     async refresh() {
       const [[sensor], limits] = await Promise.all([
         loadSensors(selectors),
@@ -83,13 +97,20 @@ export function createSensorView(id) {
       patchChildren(
         caption,
         createAnchor("dam", sensor.dam),
-        " · ",
-        createAnchor("link", sensor.link),
+        sensor.link !== "" && [" · ", createAnchor("link", sensor.link)],
         ...[sensor.kind, sensor.description].filter(Boolean).map((text) => ` · ${text}`),
       );
       patchChildren(tiles, createTiles(sensor));
 
-      await Promise.all([plot.showSensor({ sensor, limits }), driftPlot.showSensor(sensor)]);
+      entryButton.hidden = !acceptsEntries(sensor);
+      entryButton.onclick = () => openEntryForm(sensor);
+      driftPlot.element.hidden = sensor.link === "";
+
+      await Promise.all([
+        plot.showSensor({ sensor, limits }),
+        entries.showSensor(sensor),
+        sensor.link === "" ? formulas.loadFormulas() : driftPlot.showSensor(sensor),
+      ]);
     },
   };
 }
