@@ -23,7 +23,21 @@ from rokstad.protocol.inventory import SensorInfo
 from tests.support.cluster import ROKSTAD, start_cluster
 from tests.support.preloaded import create_http_client
 
-NAMES = "exact repeat bad kept known level unit manual frame http scoped big resumed".split()
+NAMES = [
+    "exact",
+    "repeat",
+    "bad",
+    "kept",
+    "known",
+    "level",
+    "unit",
+    "manual",
+    "frame",
+    "http",
+    "scoped",
+    "big",
+    "resumed",
+]
 SENSORS = [
     *(SensorInfo(name, "north", "", "piezometer", unit="kPa") for name in NAMES),
     SensorInfo("other", "south", "", "weir"),
