@@ -64,6 +64,8 @@ class TriggerResolver:
             if rule_type is not LimitRule
         ]
         self._triggers: dict[tuple[object, ...], Triggers] = {}
+        self._named_ids = {rule.sensor for rule in rules}
+        self._triggers_by_scope: dict[tuple[object, ...], Triggers] = {}
 
     def find_limit_origins(self, sensor: SensorInfo) -> dict[LimitName, LimitRule]:
         """Return for each limit the most specific rule that sets it or switches it off."""
@@ -80,6 +82,14 @@ class TriggerResolver:
 
     def get_triggers(self, sensor: SensorInfo) -> Triggers:
         """Return the conditions that the rules put in force for `sensor`."""
+        name = sensor.sensor_id if sensor.sensor_id in self._named_ids else None
+        scale = sensor.error_bound, sensor.interval_seconds, not sensor.formulas
+        key = name, sensor.kind, sensor.link, sensor.dam, scale
+        if (triggers := self._triggers_by_scope.get(key)) is None:
+            triggers = self._triggers_by_scope[key] = self._resolve_triggers(sensor)
+        return triggers
+
+    def _resolve_triggers(self, sensor: SensorInfo) -> Triggers:
         rules = self.find_effective_rules(sensor)
         if not has_radio(sensor):
             # Only entries with an interval can be overdue. A silent input has its own alarm.

@@ -71,6 +71,10 @@ class AlarmService:
         self._watchdog = LinkWatchdog(context, self.settings, dispatchers, self._get_served_links)
         self.add_condition_source("notification_refused", self._take_refusals)
         self.add_condition_source("site_unavailable", self._find_down_sites)
+        self._configuration, self._freshness = (
+            context.configuration,
+            context.configuration_freshness,
+        )
         context.add_listener(self._wake_workers)
         create_call(Response[object]).register_handler(context.transport, self._handle_request)
 
@@ -126,8 +130,15 @@ class AlarmService:
         return self._sites.get_conditions(self._estimate_second(owned), active)
 
     def _wake_workers(self) -> None:
-        for worker in self.workers.values():
-            worker.feed.wakeup.set()
+        """A change of the owners or the live nodes needs no step of every link."""
+        configuration, freshness = (
+            self._context.configuration,
+            self._context.configuration_freshness,
+        )
+        if configuration is not self._configuration or freshness != self._freshness:
+            self._configuration, self._freshness = configuration, freshness
+            for worker in self.workers.values():
+                worker.feed.wakeup.set()
 
     def _get_served_links(self) -> dict[str, str]:
         workers = self._evaluators.find_current_workers(self.workers)
