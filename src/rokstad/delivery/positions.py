@@ -73,6 +73,7 @@ class StreamPositions:
             for sensor in catalog.list_recent_origins(link)
             if self._is_selected_origin[self._get_index(sensor)]
         }
+        self._named_array = np.array(list(self._named_indices.values()), np.int64)
         # A restore can take a sensor out of the selection, until its change is repeated.
         self._unselected_seconds = np.maximum(self._seconds, MIN_SECOND)
         self._unselected_links = {k: v for k, v in cursor.links.items() if k not in self._offsets}
@@ -162,10 +163,11 @@ class StreamPositions:
         for link, part in self._origin_slices.items():
             checksum = self._checksums[link]
             links[link] = LinkPositions(checksum, origin_seconds[part], origin_counts[part])
-        sensors = self._unselected_sensors | {
-            sensor_id: SensorPosition(int(seconds[index]), int(counts[index]))
-            for sensor_id, index in self._named_indices.items()
-        }
+        named = zip(
+            seconds[self._named_array].tolist(), counts[self._named_array].tolist(), strict=True
+        )
+        positions = zip(self._named_indices, map(SensorPosition._make, named), strict=True)
+        sensors = self._unselected_sensors | dict(positions)
         header = self._selection, self._start, self._catalog.generation
         if self._request_second is not None and LATEST not in seconds:
             self._request_second = None
