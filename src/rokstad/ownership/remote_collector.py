@@ -11,6 +11,10 @@ from rokstad.protocol.records import Record
 from rokstad.replication.messages import Tick
 from rokstad.storage.coverage import Coverage
 
+# After this long without a beacon, a link precedes the others without a lease. Its sensors then
+# keep their time, and can send alerts.
+_MAX_SILENCE_SECONDS = 60
+
 
 class RemoteCollector:
     """The getters return what the collector last reported, and never wait for the worker."""
@@ -74,13 +78,17 @@ class RemoteCollector:
         self.remote.submit_tick(QueuedTick(tick, deadline, self._rank_tick(tick)), handle_result)
 
     def _rank_tick(self, tick: Tick) -> tuple[int, ...]:
-        """Links that are free to transmit go first, and of those the longest silent.
+        """Links that are free to transmit go first, and of those the ones with a lease.
 
-        A lease has priority: it takes little CPU, and without it a link needs a grant per block.
+        A link without one takes several times the CPU until it has caught up. So those have a fixed
+        order: with equal shares of an overloaded worker, none of them would catch up.
         """
         grants, second = self._open_grants, tick.second
         is_in_frame = grants is not None and grants.free_second > second
-        return is_in_frame, grants is None or grants.lease_end <= second, self._beacon_second
+        has_lease = grants is not None and grants.lease_end > second
+        if has_lease or second - self._beacon_second >= _MAX_SILENCE_SECONDS:
+            return is_in_frame, not has_lease, False, self._beacon_second
+        return is_in_frame, True, True, self.remote.id
 
     def _store_report(self, on_refresh: Callable[[], None], report: messages.StatusReport) -> None:
         self._status = report.link
