@@ -37,6 +37,12 @@ def main() -> None:
     command.add_argument("part", type=int, help="from 0")
     command.add_argument("--seconds", type=int, default=1020)
     command.add_argument("--start", type=float, default=0, help="the earliest Unix time to begin")
+    command.add_argument(
+        "--saturate",
+        dest="is_saturating",
+        action="store_true",
+        help="run as fast as the nodes allow, with one stream",
+    )
     command.add_argument("--directory", type=Path, required=True, help="for the large files")
     command.add_argument("--output", type=Path, required=True)
 

@@ -3,6 +3,8 @@
 import argparse
 import contextlib
 import json
+import os
+import subprocess
 import sys
 import tempfile
 import time
@@ -18,6 +20,7 @@ from benchmarks.fleet import alarms, consumers, report
 from benchmarks.fleet.checker import count_violations
 from benchmarks.fleet.deployment import Deployment
 from benchmarks.fleet.monitor import run_periodically
+from benchmarks.fleet.saturating_field import SECONDS_VARIABLE, map_seconds
 from benchmarks.fleet.workload import Workload, add_workload_options, generate_workload
 from rokstad.client import Client
 from rokstad.errors import UnavailableError
@@ -102,8 +105,23 @@ def survey_cluster(client: Client, path: Path) -> None:
         print(json.dumps(row), file=file)
 
 
+def start_saturating_field(deployment: Deployment) -> subprocess.Popen[bytes]:
+    path = deployment.directory / "seconds.bin"
+    map_seconds(path, len(deployment.workload.links), "w+")[0] = np.iinfo(np.int64).max
+    os.environ[SECONDS_VARIABLE] = str(path)
+    options = "--speed=1000000", f"--workers={max(os.cpu_count() - 1, 1)}"
+    return deployment.start_field(*options, module="benchmarks.fleet.saturating_field")
+
+
 def run_part(
-    cluster: Path, part: int, seconds: int, start: float, directory: Path, output: Path
+    cluster: Path,
+    part: int,
+    seconds: int,
+    start: float,
+    directory: Path,
+    output: Path,
+    *,
+    is_saturating: bool,
 ) -> None:
     """Run one part's sensors and consumers, and check every reading."""
     settings = json.loads((cluster / _SETTINGS_NAME).read_text())
@@ -118,15 +136,23 @@ def run_part(
             stack.enter_context(run_periodically(survey, _SURVEY_INTERVAL_SECONDS))
         time.sleep(max(0, start - time.time()))
         groups = plan_consumers(workload, settings["seed"] + part)
-        with consumers.start_consumers(deployment, groups) as pending:
-            field = deployment.start_real_time_field()
+        with consumers.start_consumers(
+            deployment, groups[: 1 if is_saturating else None]
+        ) as pending:
+            start_field = (
+                start_saturating_field if is_saturating else Deployment.start_real_time_field
+            )
+            field = start_field(deployment)
             start_second = consumers.wait_for_start_second(workload, client)
             print(f"the first reading is at Unix time {start_second}", flush=True)
             results = [result for group in pending.get() for result in group]
         ages = report.merge_ages(workload, results, start_second)
         np.savez_compressed(
             output / "part.npz",
-            start_second=start_second,
+            # An accelerated part has no ages, and its time counts from its first delivery.
+            start_second=int(results[0].progress[1][0]) if is_saturating else start_second,
+            is_saturating=is_saturating,
+            progress=results[0].progress,
             sensor_counts=list(map(len, workload.links.values())),
             ages=np.array([ages[rows].max(axis=0) for rows in workload.links.values()], np.float16),
             late_counts=[(ages[rows] > report.MAX_AGE).sum(0) for rows in workload.links.values()],

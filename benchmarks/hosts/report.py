@@ -32,6 +32,8 @@ def summarize_ages(parts: list[dict], start: int, end: int) -> dict[str, str]:
     for part in parts:
         period = slice(*(max(each - part["start_second"], 0) for each in (start, end)))
         late_counts = part["late_counts"][:, period]
+        if part["is_saturating"] or not late_counts.size:
+            continue
         ages += part["ages"][:, period].max(axis=1).tolist()
         is_late += (late_counts.mean(axis=1) > _LATE_SHARE * part["sensor_counts"]).tolist()
         durations += [duration for time, duration in part["queries"] if start <= time < end]
@@ -42,7 +44,13 @@ def summarize_ages(parts: list[dict], start: int, end: int) -> dict[str, str]:
     }
 
 
-def summarize_machines(nodes: list[list[dict]], start: int, end: int, reading_rate: int) -> dict:
+def compute_reading_rate(parts: list[dict], start: int, end: int) -> float:
+    """Return the readings per second that the streams of whole parts have delivered."""
+    counts = sum(np.interp([start, end], *part["progress"].T) for part in parts)
+    return (counts[1] - counts[0]) / (end - start)
+
+
+def summarize_machines(nodes: list[list[dict]], start: int, end: int, reading_rate: float) -> dict:
     rates, memory = [], []
     for samples in nodes:
         selected, increases = [each for each in samples if start <= each["time"] < end], Counter()
@@ -119,10 +127,12 @@ def print_report(outputs: list[Path], phase: list[list[str]]) -> None:
     columns = {}
     for name, *seconds in phase:
         period = [origin + int(each) for each in seconds]
+        reading_rate = compute_reading_rate(parts, *period)
         columns[name] = {
+            "Readings delivered per second": f"{reading_rate:,.0f}",
             **summarize_ages(parts, *period),
             **summarize_outage(nodes, survey, *period),
-            **summarize_machines(list(nodes.values()), *period, sensor_count),
+            **summarize_machines(list(nodes.values()), *period, reading_rate),
         }
     print(f"{sensor_count:,} sensors in {len(parts)} parts, on {len(nodes)} nodes")
     print("| Half of the links or nodes, 90%, the last |", " | ".join(columns), "|")
