@@ -94,10 +94,10 @@ class Worker:
     objects: dict[int, RemoteObject] = field(default_factory=dict)
     # Whether the driver was told to kill the process.
     is_stopping: bool = False
-    # The next round.
+    # The next round, and the time at which any part of it is due.
     _requests: list[tuple[_PendingRequest, msgspec.Raw]] = field(default_factory=list)
     _ticks: list[tuple[_PendingRequest, QueuedTick]] = field(default_factory=list)
-    _send_deadline: float = math.inf
+    send_deadline: float = math.inf
     # The requests and ticks of the current round that have no result yet.
     _pending: deque[_PendingRequest] = field(default_factory=deque)
     # The time of the latest frame to or from the worker.
@@ -138,7 +138,7 @@ class Worker:
         now, encoded = self._clock.now, msgspec.Raw(messages.ENCODER.encode((target.id, request)))
         self._requests.append((_PendingRequest(target, on_result, now), encoded))
         deadline = now if on_result else now + _MAX_DEFERRAL_SECONDS
-        self._send_deadline = min(self._send_deadline, deadline)
+        self.send_deadline = min(self.send_deadline, deadline)
 
     def submit_tick(
         self,
@@ -146,12 +146,12 @@ class Worker:
         queued: QueuedTick,
         on_result: Callable[[messages.TickResult], None],
     ) -> None:
-        now = self._send_deadline = self._clock.now
+        now = self.send_deadline = self._clock.now
         self._ticks.append((_PendingRequest(target, on_result, now), queued))
 
     def drain_frame(self) -> bytes | None:
-        """Return the next round if the worker is idle and any part of the round is due."""
-        if self._clock.now < self._send_deadline or self._pending or self.is_stopping:
+        """Return the next round if the worker is idle."""
+        if self._pending or self.is_stopping:
             return None
         requests, ticks = [], []
         for pending, request in self._requests:
@@ -163,7 +163,7 @@ class Worker:
                 seconds = deadline - self._clock.now
                 ticks.append(messages.LinkTick(target.id, tick, seconds, target.confirmed_second))
         self._requests, self._ticks = [], []
-        self._send_deadline, self.contact_time = math.inf, self._clock.now
+        self.send_deadline, self.contact_time = math.inf, self._clock.now
         return messages.ENCODER.encode((requests, ticks))
 
     def receive_frame(self, frame: bytes) -> None:
@@ -194,25 +194,31 @@ class WorkerPool:
         self.workers: dict[int, Worker] = {}
         # The number of frames that workers have sent.
         self.answer_count = 0
+        # The shared workers with a round in progress. Each step of the clock asks for them.
+        self._busy_workers: dict[int, Worker] = {}
 
     @property
     def is_busy(self) -> bool:
         """Whether any shared worker is busy."""
-        return any(each.is_busy for each in self._list_shared_workers())
+        return bool(self._busy_workers)
 
-    def get_delay(self) -> float:
-        """Return the largest `Worker.get_delay` of the shared workers."""
-        return max(map(Worker.get_delay, self._list_shared_workers()), default=0.0)
+    def get_delay(self, max_silent_seconds: float = math.inf) -> float:
+        """Return the largest `Worker.get_delay` of the shared workers that are not that silent."""
+        delay_seconds = 0.0
+        for worker in self._busy_workers.values():
+            if self._clock.now - worker.contact_time < max_silent_seconds:
+                delay_seconds = max(delay_seconds, worker.get_delay())
+        return delay_seconds
 
     def get_queueing_delay(self) -> float:
         """Like `get_delay`, without a worker that one long request blocks, which is no overload."""
-        now, workers = self._clock.now, self._list_shared_workers()
-        answering = (each for each in workers if now - each.contact_time < _BLOCKED_SECONDS)
-        return max(map(Worker.get_delay, answering), default=0.0)
+        return self.get_delay(_BLOCKED_SECONDS)
 
     def choose_worker(self, *, is_exclusive: bool) -> Worker:
         """Return the worker for a new predictor and its collectors."""
-        if not is_exclusive and (shared := self._list_shared_workers()):
+        workers = self.workers.values()
+        shared = [each for each in workers if not (each.is_exclusive or each.is_stopping)]
+        if shared and not is_exclusive:
             worker = min(shared, key=lambda each: each.sensor_count)
             is_pool_full = len(shared) >= self._max_shared_count
             if is_pool_full or worker.sensor_count < _MIN_SENSORS_PER_WORKER:
@@ -239,11 +245,17 @@ class WorkerPool:
             if not worker.is_stopping and (not worker.objects or worker.is_overdue):
                 worker.is_stopping = True
                 self._stopped_ids.append(worker.id)
+                self._busy_workers.pop(worker.id, None)
 
     def drain_frames(self) -> list[tuple[int, bytes]]:
         """Return the (worker id, frame) pairs to send."""
-        workers = self.workers.values()
-        return [(worker.id, frame) for worker in workers if (frame := worker.drain_frame())]
+        frames = []
+        for worker in self.workers.values():
+            if self._clock.now >= worker.send_deadline and (frame := worker.drain_frame()):
+                frames.append((worker.id, frame))
+                if worker.is_busy and not worker.is_exclusive:
+                    self._busy_workers[worker.id] = worker
+        return frames
 
     def drain_stopped_ids(self) -> list[int]:
         """Return the workers to kill. Each needs `handle_exit`, even if it has had no frame."""
@@ -254,9 +266,12 @@ class WorkerPool:
         self.answer_count += 1
         if worker := self.workers.get(worker_id):
             worker.receive_frame(frame)
+            if not worker.is_busy:
+                self._busy_workers.pop(worker_id, None)
 
     def handle_exit(self, worker_id: int, object_id: int) -> None:
         """Close a worker's objects. It exited during a request to `object_id`, or idle if 0."""
+        self._busy_workers.pop(worker_id, None)
         worker = self.workers.pop(worker_id, None)
         if worker is None:
             return
@@ -272,7 +287,3 @@ class WorkerPool:
                 remote.on_failure(
                     messages.Failure("lost its worker process", is_attributable=False)
                 )
-
-    def _list_shared_workers(self) -> list[Worker]:
-        workers = self.workers.values()
-        return [each for each in workers if not (each.is_exclusive or each.is_stopping)]
