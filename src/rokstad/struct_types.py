@@ -100,6 +100,20 @@ def _box_argument(context: Any, builder: Any, argument_type: types.Type, value: 
     return builder.call(function, arguments)
 
 
+def _load_name(api: Any, name: str) -> Any:
+    """Return the interned `name`. With a new string, each look-up would miss the type's cache."""
+    builder = api.builder
+    variable = cgutils.add_global_variable(builder.module, _POINTER, f"name {name}")
+    variable.linkage, variable.initializer = "internal", _POINTER(None)
+    with cgutils.if_unlikely(builder, cgutils.is_null(builder, builder.load(variable))):
+        intern = cgutils.get_or_insert_function(
+            builder.module, ir.FunctionType(_POINTER, [_POINTER]), "PyUnicode_InternFromString"
+        )
+        text = api.context.insert_const_string(builder.module, name)
+        builder.store(builder.call(intern, [text]), variable)
+    return builder.load(variable)
+
+
 def register_python_call(
     type_class: type[StructType], name: str, get_result_type: Callable[[], types.Type]
 ) -> None:
@@ -122,7 +136,7 @@ def register_python_call(
             _box_argument(context, builder, *pair)
             for pair in zip(signature.args, values, strict=True)
         )
-        method = api.object_getattr_string(instance, name)
+        method = api.object_getattr(instance, _load_name(api, name))
         result = api.call_function_objargs(method, arguments)
         for each in (method, instance, *arguments):
             api.decref(each)
@@ -130,7 +144,7 @@ def register_python_call(
             context.call_conv.return_exc(builder)
         if not isinstance(signature.return_type, types.Number | types.Boolean | types.NoneType):
             # The kernel only borrows the result, so the instance keeps it until the next call.
-            api.object_setattr_string(instance, f"{name} result", result)
+            api.object_setattr(instance, _load_name(api, f"{name} result"), result)
         native = api.to_native_value(signature.return_type, result)
         api.decref(result)
         with cgutils.if_unlikely(builder, native.is_error):

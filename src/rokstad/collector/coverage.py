@@ -178,9 +178,12 @@ class Series:
     def record_symbols(self, address: int, start: int, symbols: IntArray) -> list[Record]:
         """Return the records for what is new in the verified `symbols`, which may have markers."""
         if not has_markers(symbols):
+            if self.can_append(start, end := start + len(symbols)):
+                self.append_range(end)
+                return [Block(address, start, end, pack_symbols(symbols))]
             return [
                 Block(address, low, high, pack_symbols(symbols[low - start : high - start]))
-                for low, high in self._claim_unknown(start, start + len(symbols))
+                for low, high in self._claim_unknown(start, end)
             ]
         records: list[Record] = []
         high, is_marker = start, (symbols == ABSENT) | (symbols == OVERWRITTEN)
