@@ -8,12 +8,14 @@ import dataclasses
 import itertools
 from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
+from operator import attrgetter
 from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from rokstad.codec.search import get_workspace
 from rokstad.collector import events, risk
 from rokstad.collector.coverage import UNBOUNDED, Series, load_series
 from rokstad.collector.decoder import Decoder
@@ -67,6 +69,8 @@ from rokstad.protocol.schedule import (
 MEMORY_KEY = "collector/link/2"
 # The key of its version 1, which ends with the same field.
 _OLD_MEMORY_KEY = "collector/link/1"
+
+_get_block = attrgetter("block")
 
 
 class _LinkMemory(NamedTuple):
@@ -142,13 +146,13 @@ class LinkCollector:
             unverified = StateRecord(UNVERIFIED_RATES_KEY, self._get_revision(), b"")
             self._records.append(unverified)
         table = RateTable(
-            sensor_count, epoch, summary,
+            [config.derive_sensor_key(each) for each in range(sensor_count)], epoch, summary,
             is_complete=is_rate_table_complete, get_revision=self._get_revision,
             unverified_revision=unverified.revision if unverified else None,
         )  # fmt: skip
         self._records += load_streams(table, branches, second)
         decoder = Decoder(self._risk, self._statistics.counters)
-        self.receiver = Receiver(config, table.entries, side_information, decoder, self._statistics)
+        self.receiver = Receiver(config, table, side_information, decoder, self._statistics)
         self._others = SecondDevices(
             config, summary, repairing or {}, self.receiver, decoder, self._series
         )
@@ -352,13 +356,14 @@ class LinkCollector:
                     self._dispatch_events([alert])
                 if not isinstance(alert, events.AlertVerified):
                     statistics.record_packet("malformed", payload)
-        for slot in sorted(slots, key=lambda each: each.block or ()):
+        workspace, block_slots = get_workspace(), sorted(filter(_get_block, slots), key=_get_block)
+        for slot in (*itertools.filterfalse(_get_block, slots), *block_slots):
             # An earlier slot of this second may have changed the sensor.
             if (
                 slot.is_routine
                 and len(payloads := matched.get(slot.starts_us[0], [])) == 1
                 and slot.address not in self._sensors.changed
-                and (record := self._routine.receive_block(slot, payloads[0]))
+                and (record := self._routine.receive_block(slot, payloads[0], workspace))
             ):
                 self._records.append(record)
                 continue

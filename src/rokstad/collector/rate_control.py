@@ -255,7 +255,7 @@ class RateController:
     @interpreted_method
     def _review_rate(self, address: int, end: int, airtime_price: float) -> None:
         rate, start = self._entries[address].active, end - self._block_length
-        group, index = self._side_information.find_group(BlockId(end, address, start))
+        group, index = self._side_information.find_model(address, start, end)
         # Grants follow a young model's falling code lengths more cheaply.
         if rate.coding is None and group and group.row_count < tuning.MIN_RATE_ROWS:
             return

@@ -16,7 +16,7 @@ After a restore or another loss of records, each one is until it has a newer rec
 """
 
 import enum
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec.structs import astuple, replace
@@ -37,7 +37,7 @@ from rokstad.protocol.rates import (
 )
 from rokstad.protocol.records import LinkSummary, RateRecord, Revision
 from rokstad.protocol.streams import StreamHeader
-from rokstad.protocol.uplink import get_version_bit
+from rokstad.protocol.uplink import Identity, get_version_bit
 from rokstad.structs import compiled_struct
 
 
@@ -131,12 +131,13 @@ class RateTable:
     For kernels, `cells` [address, rate, (start_ms, size)] repeats the standing grants of the active
     and the pending rate, with zeros for none, and `has_unknown_cells` that property of each entry.
     `codings` [address, field] has the active rate's `CodingFields`, and then its version bit.
-    `packed_rates` has the active rates as tags cover them.
+    `packed_rates` has the active rates as tags cover them, and `identities` the devices that
+    supply the series.
     """
 
     def __init__(
         self,
-        sensor_count: int,
+        keys: Sequence[bytes],
         epoch: Epoch,
         summary: LinkSummary,
         *,
@@ -144,7 +145,8 @@ class RateTable:
         get_revision: Callable[[], Revision],
         unverified_revision: Revision | None,
     ) -> None:
-        self._epoch, self._get_revision = epoch, get_revision
+        self._epoch, self._get_revision, sensor_count = epoch, get_revision, len(keys)
+        self.identities = [Identity(key, 0) for key in keys]
         state = RateState.STABLE if is_complete else RateState.UNKNOWN
         self.entries = [RateEntry(state) for _ in range(sensor_count)]
         self.cells = np.zeros((sensor_count, 2, 2), np.int64)
@@ -183,6 +185,7 @@ class RateTable:
         is_unknown = entry.state is RateState.UNKNOWN
         entry.stream_second = second if entry.stream_id or is_unknown else 0
         entry.stream_id, entry.durable_stream_id = stream_id, 0
+        self._update_cells(address)
         return None if is_unknown else self._record_change(address)
 
     def propose_rate(
@@ -247,6 +250,7 @@ class RateTable:
         entry.is_stable = entry.state is RateState.STABLE
         entry.is_unknown, entry.is_set_up = entry.state is RateState.UNKNOWN, False
         self.packed_rates[address] = pack_rate(entry.active)
+        self.identities[address] = Identity(self.identities[address].key, entry.stream_id)
         self.has_unknown_cells[address] = entry.has_unknown_cell
         self.codings[address, :-1] = astuple(entry.active.coding) if entry.active.coding else 0
         self.codings[address, -1] = get_version_bit(entry.active.version)

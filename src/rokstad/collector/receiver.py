@@ -10,7 +10,7 @@ from rokstad.codec.quantizer import MISSING
 from rokstad.collector import events, tuning
 from rokstad.collector.decoder import Decoder
 from rokstad.collector.events import BlockId, ReceiverEvent, Refusal, Slot
-from rokstad.collector.rate_table import RateEntry, RateState
+from rokstad.collector.rate_table import RateState, RateTable
 from rokstad.collector.reception import Reception, get_continuation_size
 from rokstad.collector.side_information import SideInformation
 from rokstad.collector.statistics import LinkStatistics
@@ -50,22 +50,20 @@ def _are_unrelated(first: bytes, second: bytes) -> bool:
 class Receiver:
     """Each packet for a block leads to `BlockDecoded` or `BlockIncomplete`, at once or later.
 
-    It only reads `rates`, the rate controller's table.
+    It only reads `table`, the rate controller's.
     """
 
     def __init__(
         self,
         config: LinkConfig,
-        rates: Sequence[RateEntry],
+        table: RateTable,
         side_information: SideInformation,
         decoder: Decoder,
         statistics: LinkStatistics,
     ) -> None:
-        self._identities = [
-            uplink.Identity(config.derive_sensor_key(address), 0) for address in range(len(rates))
-        ]
+        self.identities, self._rates = table.identities, table.entries
         self._intervals = [sensor.interval_seconds for sensor in config.sensors]
-        self._rates, self._side_information = rates, side_information
+        self._side_information = side_information
         self._decoder, self._statistics = decoder, statistics
         self._receptions: dict[BlockId, Reception] = {}
         self._transfers: dict[BlockId, events.Transfer] = {}
@@ -110,9 +108,9 @@ class Receiver:
             tag, reading = reports.decode_alert(payload, second)
         except MalformedPacketError:
             return None
-        if address >= len(self._identities) or not self._decoder.can_test(tag_bits):
+        if address >= len(self.identities) or not self._decoder.can_test(tag_bits):
             return None
-        expected = reports.compute_alert_tag(self.get_identity(address), reading)
+        expected = reports.compute_alert_tag(self.identities[address], reading)
         if not self._decoder.check_tag(Mode.SYNDROME, tag_bits, expected, tag):
             return events.PacketRefused(address, Refusal.WRONG_ALERT)
         self._statistics.record_packet("alert", payload)
@@ -158,13 +156,6 @@ class Receiver:
                     yield from (event,) if event else ()
         self._updated_groups.clear()
 
-    def get_identity(self, address: int) -> uplink.Identity:
-        """Return the device that supplies the series of `address`."""
-        identity, stream_id = self._identities[address], self._rates[address].stream_id
-        if identity.stream_id != stream_id:
-            identity = self._identities[address] = identity._replace(stream_id=stream_id)
-        return identity
-
     def _receive_packet(self, slot: Slot, payload: bytes) -> Iterator[ReceiverEvent]:
         grant, block = slot.grant, slot.block
         if len(payload) > slot.size:
@@ -184,7 +175,7 @@ class Receiver:
             yield self._receive_presence(slot, slot.beacon_second, payload)
         elif grant and grant.terms.kind == GrantKind.CLAIM:
             address = validate_field(
-                "address", int.from_bytes(payload), 0, len(self._identities) - 1
+                "address", int.from_bytes(payload), 0, len(self.identities) - 1
             )
             self._statistics.record_packet("status", payload)
             yield events.PacketRefused(address, Refusal.UNKNOWN_DEVICE)
@@ -226,7 +217,7 @@ class Receiver:
         known, tag_bits = entry.header, reports.ALERT_TAG_BITS
         is_known = known is not None and known[1:] == header[1:]
         header = known if known and is_known else header._replace(parent_id=entry.stream_id)
-        identity = self._identities[slot.address]._replace(stream_id=header.stream_id)
+        identity = self.identities[slot.address]._replace(stream_id=header.stream_id)
         expected = reports.compute_restart_tag(identity, second)
         if self._decoder.can_test(tag_bits) and self._decoder.check_tag(
             Mode.SYNDROME, tag_bits, expected, tag
@@ -240,7 +231,7 @@ class Receiver:
         if slot.block:
             self._discard_block(slot.block)
         has_new_samples = slot.sampled_until is not None and payload != reports.encode_presence(
-            self._identities[slot.address].key, second, slot.sampled_until, is_unknown=False
+            self.identities[slot.address].key, second, slot.sampled_until, is_unknown=False
         )
         return events.PresenceReceived(slot, has_new_samples)
 
@@ -249,7 +240,7 @@ class Receiver:
         grant, second, session = slot.grant, slot.beacon_second, slot.session
         assert grant is not None
         assert second is not None
-        terms, identity = grant.terms, self._identities[grant.address]._replace(stream_id=stream_id)
+        terms, identity = grant.terms, self.identities[grant.address]._replace(stream_id=stream_id)
         event: ReceiverEvent
         if terms.kind == GrantKind.ENVELOPE:
             tag, envelope = envelopes.decode_envelope(payload, grant, second)
@@ -291,7 +282,7 @@ class Receiver:
         if previous is None:
             yield from self._report_progress(block)
             return
-        reception = Reception(block, self.get_identity(slot.address), rate, payload, previous)
+        reception = Reception(block, self.identities[slot.address], rate, payload, previous)
         reception.sensor_rate = rate
         self._start_reception(block, reception, rate, len(payload))
         if slot is self._attempt[0]:
@@ -315,7 +306,7 @@ class Receiver:
     def _start_granted_reception(
         self, block: BlockId, grant: Grant, second: int, payload: bytes
     ) -> Iterator[ReceiverEvent]:
-        address, kind, identity = block.address, grant.terms.kind, self.get_identity(block.address)
+        address, kind, identity = block.address, grant.terms.kind, self.identities[block.address]
         prefix, trailer, stream = b"", None, None
         if kind == GrantKind.INTRODUCTION:
             stream, size = reports.decode_introduction(payload, block.end)

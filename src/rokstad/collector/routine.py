@@ -16,7 +16,7 @@ from rokstad.codec.lanes import WORD_BYTES, get_no_increments
 from rokstad.codec.packing import MAX_SYMBOL_BYTES, write_symbols
 from rokstad.codec.path_model import Prediction, get_empty_prediction
 from rokstad.codec.quantizer import MISSING
-from rokstad.codec.search import MAX_NODES, Workspace, get_workspace, search_tree
+from rokstad.codec.search import MAX_NODES, Workspace, search_tree
 from rokstad.codec.self_contained import code_block
 from rokstad.collector.accounts import BlockAccounts
 from rokstad.collector.cost_learning import CostLearner
@@ -92,11 +92,11 @@ class RoutinePath:
         self._symbols = np.empty(length, np.int64)
         self._payload = np.empty(MAX_SYMBOL_BYTES * length, np.uint8)
 
-    def receive_block(self, slot: Slot, payload: bytes) -> Block | None:
+    def receive_block(self, slot: Slot, payload: bytes, workspace: Workspace) -> Block | None:
         """Return the record of the block of `slot`, or None if the receiver must take `payload`."""
         assert slot.block is not None
         (end, address, start), frontier = slot.block, self._scheduler.frontier
-        outcome = self._decode_block(address, start, payload, slot.size, frontier, get_workspace())
+        outcome = self._decode_block(address, start, payload, slot.size, frontier, workspace)
         if outcome == _DECODED:
             return Block(address, start, end, self._payload[: self._payload_size].tobytes())
         if outcome != _SKIPPED:
@@ -121,7 +121,7 @@ class RoutinePath:
             or not self._risk.can_test(coding.tag_bits)
         ):
             return _SKIPPED
-        group, index = self._side_information.find_fitted_group(address, start, end)
+        group, index = self._side_information.find_model(address, start, end)
         if group is None:
             return _SKIPPED
         prediction, body_size = self._no_prediction, -1
@@ -188,12 +188,12 @@ class RoutinePath:
     def _prepare_search(
         self, address: int, start: int, bit_count: int, profile: int
     ) -> tuple[int, IntArray]:
-        seed = uplink.derive_seed(self._receiver.get_identity(address).key, start)
+        seed = uplink.derive_seed(self._receiver.identities[address].key, start)
         return seed, get_targets(len(self._symbols), bit_count, profile)
 
     @interpreted_method
     def _verify_symbols(self, address: int, start: int, mode: int, tag_bits: int, tag: int) -> bool:
-        identity, rate = self._receiver.get_identity(address), self._packed_rates[address]
+        identity, rate = self._receiver.identities[address], self._packed_rates[address]
         return self._decoder.verify_symbols(
             identity, start, self._symbols, rate, mode, tag_bits, tag
         )

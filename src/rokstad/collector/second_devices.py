@@ -191,7 +191,7 @@ class SecondDevices:
 
     def _receive_message(self, device: _Device, grant: Grant, payload: bytes) -> list[Record]:
         block, key = get_block_id(grant), device.branch_id
-        identity = self._receiver.get_identity(grant.address)._replace(stream_id=device.stream_id)
+        identity = self._receiver.identities[grant.address]._replace(stream_id=device.stream_id)
         rate = uplink.get_granted_rate(grant, uplink.read_version_bit(payload))
         reception, length = Reception(block, identity, rate, payload), grant.end - grant.start
         device.symbol_size = max(len(reception.body), 1) / length

@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from rokstad.arrays import IntMatrix
+from rokstad.arrays import IntMatrix, allocation_free_kernel
 from rokstad.collector.events import BlockId
 from rokstad.prediction.anchors import Anchors
 from rokstad.prediction.group import Group
 from rokstad.prediction.neighbourhood import Neighbourhood, Tracks, create_anchors
 from rokstad.protocol.link import LinkConfig
 from rokstad.protocol.schedule import BlockGrid
-from rokstad.structs import compiled_struct
+from rokstad.structs import compiled_struct, interpreted_method
 
 
 @compiled_struct
@@ -23,7 +23,7 @@ class SideInformation:
     _members: IntMatrix
 
     def __init__(self, config: LinkConfig, neighbourhood: Neighbourhood | None) -> None:
-        self._link, self._neighbourhood = config.link, neighbourhood
+        self._neighbourhood = neighbourhood
         self._members = np.full((len(config.sensors), 2), -1)
         if neighbourhood is None:
             self.anchors = create_anchors(BlockGrid.from_config(config))
@@ -35,8 +35,7 @@ class SideInformation:
 
     def get_previous(self, block: BlockId) -> int | None:
         """Return the symbol before `block`, if it is known."""
-        if self._neighbourhood:
-            self._neighbourhood.fit_history()
+        self._fit_history()
         return self.anchors.get_previous(block.address, block.start)
 
     def has_model(self, address: int) -> bool:
@@ -45,13 +44,18 @@ class SideInformation:
 
     def find_group(self, block: BlockId) -> tuple[Group | None, int]:
         """Return the group that can model `block`, and the sensor's index in it."""
-        if self._neighbourhood is None or not self.has_model(block.address):
-            return None, 0
-        return self._neighbourhood.find_group(self._link, block.address, block.start, block.end)
+        return self.find_model(block.address, block.start, block.end)
 
-    def find_fitted_group(self, address: int, start: int, end: int) -> tuple[Group | None, int]:
-        """Like `find_group`, for kernels. No group is found while stored blocks are unprocessed."""
-        (number, index), group = self._members[address], None
-        if number >= 0 and not self._tracks.is_outdated:
-            group = self._tracks.find_group(number, start, end)
-        return group, index
+    @allocation_free_kernel
+    def find_model(self, address: int, start: int, end: int) -> tuple[Group | None, int]:
+        """Like `find_group`, for kernels."""
+        number, index = self._members[address]
+        if number >= 0 and self._tracks.is_outdated:
+            self._fit_history()
+        group = self._tracks.find_group(number, start, end) if number >= 0 else None
+        return group, max(index, 0)
+
+    @interpreted_method
+    def _fit_history(self) -> None:
+        if self._neighbourhood:
+            self._neighbourhood.fit_history()

@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import defaultdict, deque
 from collections.abc import Sequence
+from functools import lru_cache
 from operator import itemgetter
 
 from rokstad.protocol.link import Packet
@@ -16,6 +17,7 @@ _MEMORY_PACKETS = 200
 _MIN_LEAD_PACKETS = 2.5
 # The offset follows the mean error of about this many matched packets.
 _TRACKING_PACKETS = 16
+_CACHED_SIZES = 256
 
 
 class SlotMatcher:
@@ -23,7 +25,7 @@ class SlotMatcher:
 
     def __init__(self, airtime: Airtime) -> None:
         self.offset_us = 0.0
-        self._airtime = airtime
+        self._get_duration = lru_cache(_CACHED_SIZES)(airtime.get_duration)
         self._tolerance_us = airtime.margin_us + airtime.jitter_us
         self._arrivals: deque[tuple[int, bytes]] = deque()
         # Recent packets: those that matched, and by offset those that would have. Each counts
@@ -33,7 +35,7 @@ class SlotMatcher:
 
     def add_arrivals(self, arrivals: Sequence[Packet]) -> None:
         """Take the packets of a tick, with the times at which they ended."""
-        get_duration = self._airtime.get_duration
+        get_duration = self._get_duration
         starts = [
             (each.time_us - get_duration(len(each.payload)), each.payload) for each in arrivals
         ]

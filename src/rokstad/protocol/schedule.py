@@ -100,6 +100,8 @@ class BlockGrid:
             Position((address - offset) * pow(stride, -1, length) % length, address // length)
             for address in range(sensor_count)
         ]
+        firsts = (self.rotation.get_address(phase, 0) for phase in range(length))
+        self._addresses = [range(first, sensor_count, length) for first in firsts]
 
     @classmethod
     def from_config(cls, config: LinkConfig) -> Self:
@@ -108,7 +110,7 @@ class BlockGrid:
 
     def get_addresses(self, end: int) -> range:
         """Return the sensors that have a block boundary at `end`, by rank."""
-        return range(self.rotation.get_address(end, 0), len(self.positions), self.block_length)
+        return self._addresses[end % self.block_length]
 
     def get_boundary(self, address: int, second: int) -> int:
         """Return the sensor's last block boundary at or before `second`."""
