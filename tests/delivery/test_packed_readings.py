@@ -8,11 +8,11 @@ from hypothesis.extra.numpy import array_shapes, arrays
 
 from rokstad.delivery import reader
 from rokstad.delivery.annotations import Annotation, AnnotationIndex
-from rokstad.delivery.columns import decode_columns, encode_columns
 from rokstad.delivery.packed_readings import unpack_readings
 from rokstad.delivery.schemas import decode_dictionaries, get_result_schema
 from rokstad.protocol.records import LostRange, SeriesStart
 from rokstad.steps import run_all_steps
+from rokstad.storage.columns import decode_columns, encode_columns
 from tests.support.delivery import DeliveryHarness, create_block, create_sensor, list_rows
 
 

@@ -15,7 +15,7 @@ from rokstad.delivery.snapshots import decode_snapshot
 from rokstad.entries import writer
 from rokstad.errors import ConflictError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.series import entry_index
+from rokstad.series import entry_index, entry_reader
 from rokstad.storage import entry_parts
 from tests.support.entries import AUTHOR, EntryNode, build_table, list_rows
 
@@ -38,6 +38,8 @@ class Model:
 @pytest.fixture(autouse=True)
 def _use_small_units(monkeypatch):
     monkeypatch.setattr(entry_parts, "MAX_PART_ROWS", 70)
+    for module in (entry_parts, entry_reader):
+        monkeypatch.setattr(module, "BLOCK_ROWS", 16)
     monkeypatch.setattr(writer, "_MAX_INLINE_ROWS", 10)
     monkeypatch.setattr(entry_pages, "_PAGE_ROWS", 300)
     defaults = entry_index.split_runs.__defaults__

@@ -30,7 +30,7 @@ async def write_rows(node, *rows, author=AUTHOR, **options):
     return await node.writer.write_entries(build_table(rows), author, **options)
 
 
-@pytest.mark.parametrize("row_count", [1, 64, 65, 40_000])
+@pytest.mark.parametrize("row_count", [1, 2, 4097, 40_000])
 @pytest.mark.parametrize("kind", ["decimal", "float32", "bits", "special"])
 def test_parts_keep_every_bit(row_count, kind):
     rng = np.random.default_rng(1)

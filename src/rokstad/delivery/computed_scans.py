@@ -14,7 +14,6 @@ import numpy as np
 
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.delivery.annotations import AnnotationIndex
-from rokstad.delivery.columns import decode_columns
 from rokstad.delivery.computed_rows import aggregate_rows
 from rokstad.delivery.computed_spans import ComputedSpan
 from rokstad.delivery.grids import Grid, find_indices
@@ -40,6 +39,7 @@ from rokstad.formulas.rows import (
 )
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range
+from rokstad.storage.columns import decode_columns
 from rokstad.storage.coverage import HOUR_SECONDS
 
 # The number of readings in one scan, which takes about 40 bytes for each.

@@ -36,7 +36,7 @@ from rokstad.protocol.ranges import Range
 from rokstad.protocol.validity import get_exact_validity
 from rokstad.series.entry_reader import EntryReader
 from rokstad.steps import Steps
-from rokstad.storage.entry_parts import NO_ENTRIES, Entries
+from rokstad.storage.entry_parts import NO_ENTRIES, Entries, concatenate_entries
 
 # A page ends after the work of this many rows.
 _PAGE_ROWS = 200_000
@@ -179,7 +179,7 @@ def read_sparse_page(reader: EntryReader, request: ReadRequest) -> Steps[bytes]:
     for address, start, end in request.spans:
         spans.append(reader.read_entries(request.sensors[address].sensor_id, start, end))
         yield
-    seconds, values = map(np.concatenate, zip(NO_ENTRIES, *spans, strict=True))
+    seconds, values = concatenate_entries(spans)
     return encode_rows(SparseRows([each.seconds.size for each in spans], seconds, values))
 
 

@@ -9,9 +9,9 @@ from typing import Any, NamedTuple, cast
 import numpy as np
 
 from rokstad.arrays import FloatArray, IntArray
-from rokstad.delivery.columns import decode_columns
 from rokstad.protocol.streams import UNKNOWN_TIME_ERROR
 from rokstad.series.time_errors import convert_time_error
+from rokstad.storage.columns import decode_columns
 from rokstad.storage.statistics import (
     INVALID_COUNT,
     STATISTIC_COUNT,

@@ -17,10 +17,10 @@ from rokstad.arrays import IntArray
 from rokstad.codec.packing import unpack_symbols
 from rokstad.delivery.annotations import Annotation, AnnotationIndex, AnnotationType
 from rokstad.delivery.batches import RowOptions, Run, build_reading_batch, expand_time_errors
-from rokstad.delivery.columns import decode_columns
 from rokstad.delivery.sparse_rows import SparseRows, build_sparse_batch, decode_rows, encode_rows
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import TimeErrorRange
+from rokstad.storage.columns import decode_columns
 
 # The request header with which a client offers a version. Without a match, it gets plain rows.
 PACKING_HEADER, PACKING_VERSION = "Rokstad-Packing", "1"

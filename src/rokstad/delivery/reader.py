@@ -14,7 +14,6 @@ from rokstad.codec.packing import pack_symbols
 from rokstad.codec.quantizer import ABSENT, MISSING
 from rokstad.delivery import intervals
 from rokstad.delivery.batches import LOST, UNDECODED
-from rokstad.delivery.columns import encode_columns
 from rokstad.delivery.grids import Grid, find_indices, list_edges
 from rokstad.errors import UnavailableError
 from rokstad.protocol.ranges import Range, subtract_ranges
@@ -22,6 +21,7 @@ from rokstad.protocol.records import Block
 from rokstad.series.reads import read_series_statistics
 from rokstad.series.stored import SpanPlan, intersect_ranges
 from rokstad.steps import Steps
+from rokstad.storage.columns import encode_columns
 from rokstad.storage.coverage import Coverage
 from rokstad.storage.range_arrays import count_seconds
 from rokstad.storage.statistics import INVALID_COUNT, STATISTIC_COUNT, VALID_COUNT

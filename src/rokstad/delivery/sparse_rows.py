@@ -17,12 +17,12 @@ from rokstad.delivery.batches import (
     finish_interval_batch,
     finish_reading_batch,
 )
-from rokstad.delivery.columns import decode_columns, encode_columns
 from rokstad.delivery.intervals import Intervals
 from rokstad.delivery.schemas import TIMESTAMP_TYPE
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.link import MICROSECONDS
 from rokstad.protocol.validity import get_exact_validity
+from rokstad.storage.columns import decode_columns, encode_columns
 
 
 class SparseRows(NamedTuple):

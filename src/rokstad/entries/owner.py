@@ -29,9 +29,9 @@ from rokstad.protocol.seconds import MIN_SECOND, format_time
 from rokstad.series.entries import EntryVersion, LoadInfo, LoadResult
 from rokstad.series.entry_commits import HAS_ENTRIES_RECORD, Commit, encode_page
 from rokstad.series.entry_index import EntryIndex
-from rokstad.series.entry_reader import EntryReader, read_part
+from rokstad.series.entry_reader import EntryReader
 from rokstad.steps import Steps
-from rokstad.storage.entry_parts import Run
+from rokstad.storage.entry_parts import Run, decode_part
 from rokstad.storage.files import require_free_space
 from rokstad.storage.packed_summary import PERIOD_SECONDS
 
@@ -154,7 +154,7 @@ class EntryHandlers:
         def read_runs() -> Steps[dict[str, list[Run]]]:
             parts = {part.key: part.runs for part in request.parts}
             for key in request.keys:
-                parts[key] = read_part(self._store, link, key).runs
+                parts[key] = decode_part(self._store.read_part(link, key)).runs
                 yield
             return parts
 
@@ -166,6 +166,12 @@ class EntryHandlers:
 
         commit = Commit(load, await workers.run_steps(read_runs(), lambda: None))
         _validate_runs(served, commit.list_runs(), request.dams)
+        # A dry run of unstaged parts can have only some of the load's rows.
+        for index in stored.index.find_load(load.load_id)[-1:] if is_staged else ():
+            # Later loads cannot have changed its rows.
+            if all(each.load.kind == "load" for each in stored.index.commits[index + 1 :]):
+                row_count = stored.index.commits[index].counts[0]
+                return None, calls.CommitReply(LoadResult(load.load_id, row_count, 0, row_count))
         result = await workers.run_steps(compare_entries(), lambda: None)
         is_needed, is_refused = result.unchanged_count < result.row_count, False
         if load.kind == "load" and stored.index.find_load(load.load_id):

@@ -222,7 +222,7 @@ def _create_load(keys: Iterable[str], kind: LoadKind, author: Author, source: st
 def _group_parts(parts: Iterable[Part]) -> list[list[Part]]:
     groups: list[list[Part]] = []
     for part in parts:
-        if not groups or sum(len(each.data) for each in groups[-1]) >= _REQUEST_BYTES:
+        if not groups or sum(each.byte_count for each in groups[-1]) >= _REQUEST_BYTES:
             groups.append([])
         groups[-1].append(part)
     return groups

@@ -1,14 +1,14 @@
 """Reads of a link's entries as of one revision, in pieces of bounded size."""
 
 from collections.abc import Callable, Iterator, Mapping
-from functools import lru_cache, partial
+from functools import lru_cache
 from itertools import chain
 from typing import Any, NamedTuple, cast
 
 import numpy as np
 
 from rokstad.arrays import BoolArray, FloatArray, IntArray
-from rokstad.errors import UnavailableError
+from rokstad.protocol.ranges import Range
 from rokstad.series.entries import EntryVersion
 from rokstad.series.entry_index import (
     COMMIT,
@@ -22,11 +22,21 @@ from rokstad.series.entry_index import (
     Piece,
     split_runs,
 )
-from rokstad.storage.entry_parts import NO_ENTRIES, Entries, Part, decode_part
+from rokstad.storage.entry_parts import (
+    BLOCK_ROWS,
+    Entries,
+    Part,
+    PartRows,
+    concatenate_entries,
+    decode_part_rows,
+)
 from rokstad.storage.store import Store
 
-# Consecutive sensors share the parts of a short load. This many take up to 64 MB.
-_CACHED_PART_COUNT = 128
+_CACHED_PART_COUNT = 8
+# Up to 64 MB: enough for a block of each weekly load of 20 years.
+_CACHED_BLOCK_COUNT = 1024
+# The newest or oldest entry is searched for in spans of this length, which then double.
+_FIRST_SEARCH_SECONDS = 3600
 
 
 class Versions(NamedTuple):
@@ -43,11 +53,35 @@ class Versions(NamedTuple):
         return np.append(self.seconds[1:] != self.seconds[:-1], True)[: self.seconds.size]
 
 
-def read_part(store: Store, link: str, key: str) -> Part:
-    """Return a part that a majority holds."""
-    for chunk in store.read_chunks(link, [key]):
-        return decode_part(chunk.payload)
-    raise UnavailableError(f"a replica of link {link!r} is repairing its copy of the entries")
+class _BlockCache:
+    """Decodes only the blocks that are needed. Consecutive sensors share those of a short load."""
+
+    def __init__(self, store: Store, link: str, parts: Mapping[str, Part]) -> None:
+        @lru_cache(_CACHED_PART_COUNT)
+        def read_part(key: str) -> PartRows:
+            return parts.get(key) or decode_part_rows(store.read_part(link, key))
+
+        self._read_part = read_part
+        self._read_block = lru_cache(_CACHED_BLOCK_COUNT)(lambda k, i: read_part(k).decode_block(i))
+
+    def read_rows(self, key: str, first_row: int, end_row: int) -> list[Entries]:
+        """Return the rows `[first_row, end_row)` of a part, by block."""
+        return [
+            self._read_block(key, row // BLOCK_ROWS).select_rows(
+                slice(max(first_row - row, 0), end_row - row)
+            )
+            for row in range(first_row - first_row % BLOCK_ROWS, end_row, BLOCK_ROWS)
+        ]
+
+    def read_range(self, key: str, first_row: int, end_row: int, period: Range) -> Entries:
+        """Return those rows of a run whose seconds are in `period`."""
+        for index in range(first_row // BLOCK_ROWS + 1, -(-end_row // BLOCK_ROWS)):
+            if (second := self._read_part(key).blocks[index].start) <= period[0]:
+                first_row = index * BLOCK_ROWS
+            elif second >= period[1]:
+                end_row = min(end_row, index * BLOCK_ROWS)
+        entries = concatenate_entries(self.read_rows(key, first_row, end_row))
+        return entries.select_rows(slice(*entries.seconds.searchsorted(period)))
 
 
 class EntryReader:
@@ -62,9 +96,7 @@ class EntryReader:
         parts: Mapping[str, Part] | None = None,
     ) -> None:
         self.index, self.revision = index, index.revision if revision is None else revision
-        self._read_part = lru_cache(_CACHED_PART_COUNT)(
-            partial(_read_part_entries, store, link, parts or {})
-        )
+        self._blocks = _BlockCache(store, link, parts or {})
 
     def split_range(self, sensor_id: str, start: int, end: int) -> list[Piece]:
         """Return pieces that cover the sensor's entries within `[start, end)`."""
@@ -79,13 +111,13 @@ class EntryReader:
         self, sensor_id: str, start: int, end: int, max_rows: int | None = None
     ) -> Entries:
         """Return the sensor's entries within `[start, end)`, or the first `max_rows` of them."""
-        parts, row_count = [NO_ENTRIES], 0
+        parts, row_count = [], 0
         for entries in self.iterate_entries(sensor_id, start, end):
             parts.append(entries)
             row_count += entries.seconds.size
             if max_rows is not None and row_count >= max_rows:
                 break
-        return Entries(*map(np.concatenate, zip(*parts, strict=True))).select_rows(slice(max_rows))
+        return concatenate_entries(parts).select_rows(slice(max_rows))
 
     def find_entry(
         self,
@@ -97,16 +129,20 @@ class EntryReader:
         find_invalid: Callable[[Entries], BoolArray] | None = None,
     ) -> tuple[int, float] | None:
         """Return the first or the last valid entry within `[start, end)`."""
-        runs = self.index.select_runs(sensor_id, start, end, self.revision)
-        # The outermost run almost always has it.
-        pieces = split_runs(runs, start, end, row_count=1)
-        for piece in reversed(pieces) if is_last else pieces:
-            entries = self.read_piece(sensor_id, piece.start, piece.end)
-            if find_invalid:
-                entries = entries.select_rows(np.flatnonzero(~find_invalid(entries)))
-            if entries.seconds.size:
-                row = -1 if is_last else 0
-                return int(entries.seconds[row]), float(entries.values[row])
+        pieces, length = self.split_range(sensor_id, start, end), _FIRST_SEARCH_SECONDS
+        for low, high, _ in reversed(pieces) if is_last else pieces:
+            while low < high:
+                span = (
+                    (max(high - length, low), high) if is_last else (low, min(low + length, high))
+                )
+                entries = self.read_piece(sensor_id, *span)
+                if find_invalid:
+                    entries = entries.select_rows(np.flatnonzero(~find_invalid(entries)))
+                if entries.seconds.size:
+                    row = -1 if is_last else 0
+                    return int(entries.seconds[row]), float(entries.values[row])
+                low, high = (low, span[0]) if is_last else (span[1], high)
+                length *= 2
         return None
 
     def read_piece(self, sensor_id: str, start: int, end: int) -> Entries:
@@ -124,20 +160,25 @@ class EntryReader:
             sensor_id, start, end, self.revision, includes_withdrawn=includes_withdrawn
         )
         inline = runs[runs[:, PART] == INLINE]
-        columns = [(inline[:, START], inline[:, OFFSET].view(np.float64), inline[:, COMMIT])]
-        for _, _, row_count, commit_index, part_index, offset in runs[runs[:, PART] >= 0].tolist():
-            entries = self._read_part(self.index.part_keys[part_index])
-            first, last = offset + entries.seconds[offset:][:row_count].searchsorted([start, end])
-            entries = entries.select_rows(slice(first, last))
-            columns.append((*entries, np.broadcast_to(commit_index, last - first)))
-        seconds, values, commit_indices = map(np.concatenate, zip(*columns, strict=True))
+        parts = [Entries(inline[:, START], inline[:, OFFSET].view(np.float64))]
+        staged, row_counts = runs[runs[:, PART] >= 0], []
+        for run_start, run_end, row_count, _, part_index, offset in staged.tolist():
+            rows = self.index.part_keys[part_index], offset, offset + row_count
+            if start <= run_start and run_end <= end:
+                parts += self._blocks.read_rows(*rows)
+            else:
+                parts.append(self._blocks.read_range(*rows, (start, end)))
+                row_count = parts[-1].seconds.size
+            row_counts.append(row_count)
+        seconds, values = concatenate_entries(parts)
+        commit_indices = np.append(inline[:, COMMIT], staged[:, COMMIT].repeat(row_counts))
         if (seconds[1:] <= seconds[:-1]).any():
             order = np.lexsort((commit_indices, seconds))
             seconds, values, commit_indices = seconds[order], values[order], commit_indices[order]
         is_withdrawn = np.zeros(seconds.size, np.bool_)
         for run in runs[runs[:, PART] == WITHDRAWN]:
-            rows = slice(*seconds.searchsorted(run[[START, END]]))
-            is_withdrawn[rows] |= commit_indices[rows] < run[COMMIT]
+            masked = slice(*seconds.searchsorted(run[[START, END]]))
+            is_withdrawn[masked] |= commit_indices[masked] < run[COMMIT]
         return Versions(seconds, values, commit_indices, is_withdrawn)
 
     def list_versions(self, sensor_id: str, start: int, end: int, limit: int) -> list[EntryVersion]:
@@ -179,7 +220,3 @@ class EntryReader:
             if len(listed) >= limit:
                 break
         return listed
-
-
-def _read_part_entries(store: Store, link: str, parts: Mapping[str, Part], key: str) -> Entries:
-    return (parts.get(key) or read_part(store, link, key)).decode_entries()

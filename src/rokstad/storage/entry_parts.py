@@ -5,27 +5,30 @@ are replicated, repaired and backed up by their headers, whatever their payload 
 """
 
 import hashlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 
-from rokstad.arrays import FloatArray, IntArray
+from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.protocol.records import ENTRY_PART_PREFIX, ChunkHeader, LogChunk
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
+from rokstad.storage.columns import decode_columns, encode_columns
 
 # At most 0.5 MB, so that a part delays the link's other writes by a few milliseconds.
 MAX_PART_ROWS = 1 << 15
+# The unit of decoding: half a year of hourly readings.
+BLOCK_ROWS = 1 << 12
 # As `ChunkHeader.sampled`, this exempts a chunk from every retention.
 ALL_SECONDS = (float(MIN_SECOND), float(MAX_SECOND))
 
-# The Parquet footer would be larger than this many rows.
-_MAX_PLAIN_ROWS = 64
-_MAX_DECIMAL_PLACES = 12
-_SAMPLE_ROWS = 256
+_ROW_INDICES = np.arange(BLOCK_ROWS)
+# Values with up to 12 decimal places are stored as integers. A sample suggests how many they have.
+_SCALES = np.array([[10.0**exponent] for exponent in range(13)])
+_SAMPLE_ROWS, _TRIED_EXPONENT_COUNT = 32, 4
+_codec = pa.Codec("zstd")
 
 
 class Entries(NamedTuple):
@@ -50,17 +53,42 @@ class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
     row_count: int
 
 
-class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The rows of `runs`: as Parquet, or if they are few as two little-endian arrays.
+class _Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`data` has two columns of `storage.columns`, in Zstandard.
 
-    With `decimal_places`, the Parquet column has the values times that power of ten, as integers.
+    One is the seconds minus `start + step * row`. The other is the values times `10 ** exponent`,
+    or for a negative `exponent` their bits without `~exponent` trailing zeros.
     """
 
+    start: int
+    step: int
+    exponent: int
+    byte_count: int
+    data: bytes
+
+
+class PartRows(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The rows of a part, in blocks of `BLOCK_ROWS` that are decoded separately."""
+
     version: Literal[1]
+    blocks: list[_Block]
+
+    def decode_block(self, index: int) -> Entries:
+        block = self.blocks[index]
+        seconds, integers = decode_columns(_codec.decompress(block.data, block.byte_count))
+        seconds += block.start + block.step * _ROW_INDICES[: seconds.size]
+        if block.exponent < 0:
+            integers <<= ~block.exponent
+        else:
+            np.divide(integers, 10.0**block.exponent, out=integers.view(np.float64))
+        return Entries(seconds, integers.view(np.float64))
+
+
+class Part(PartRows, frozen=True):
+    """The rows of `runs`. A reader that has the runs from a commit decodes only `PartRows`."""
+
     digest: str
     runs: list[Run]
-    decimal_places: int | None
-    data: bytes
 
     @property
     def key(self) -> str:
@@ -70,15 +98,13 @@ class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def row_count(self) -> int:
         return sum(run.row_count for run in self.runs)
 
+    @property
+    def byte_count(self) -> int:
+        return sum(len(block.data) for block in self.blocks)
+
     def decode_entries(self) -> Entries:
         """Return the concatenated rows of the runs."""
-        if self.row_count <= _MAX_PLAIN_ROWS:
-            seconds, bits = np.frombuffer(self.data, "<i8").reshape(2, -1)
-            return Entries(seconds, bits.view("<f8"))
-        table = pq.ParquetFile(pa.BufferReader(self.data)).read_row_group(0, use_threads=False)
-        seconds, values = (column.chunk(0).to_numpy() for column in table.columns)
-        places = self.decimal_places
-        return Entries(seconds, values if places is None else values / 10.0**places)
+        return concatenate_entries(map(self.decode_block, range(len(self.blocks))))
 
     def build_chunk(self) -> LogChunk:
         """Return the record that stores this part.
@@ -93,6 +119,7 @@ class Part(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 decode_part = msgspec.msgpack.Decoder(Part).decode
+decode_part_rows = msgspec.msgpack.Decoder(PartRows).decode
 
 
 def encode_parts(
@@ -118,40 +145,41 @@ def encode_parts(
         yield _encode_part(runs, entries.select_rows(slice(first_row, row)))
 
 
+def concatenate_entries(parts: Iterable[Entries]) -> Entries:
+    """Return the rows of `parts`, without a copy if there is only one."""
+    parts = list(parts) or [NO_ENTRIES]
+    return Entries(*map(np.concatenate, zip(*parts, strict=True))) if parts[1:] else parts[0]
+
+
 def _encode_part(runs: list[Run], entries: Entries) -> Part:
-    plain = entries.seconds.astype("<i8").tobytes() + entries.values.astype("<f8").tobytes()
-    digest = hashlib.sha256(msgspec.msgpack.encode(runs) + plain).hexdigest()[:32]
-    if entries.seconds.size <= _MAX_PLAIN_ROWS:
-        return Part(1, digest, runs, None, plain)
-    places, column = _scale_decimals(entries.values)
-    encoding = "BYTE_STREAM_SPLIT" if places is None else "DELTA_BINARY_PACKED"
-    schema = [("second", pa.int64()), ("value", pa.from_numpy_dtype(column.dtype))]
-    output = pa.BufferOutputStream()
-    pq.write_table(
-        pa.table([entries.seconds, column], pa.schema(pa.field(*each, False) for each in schema)),
-        output,
-        use_dictionary=False,
-        column_encoding={"second": "DELTA_BINARY_PACKED", "value": encoding},
-        compression="zstd",
-        write_statistics=False,
-        store_schema=False,
-    )
-    return Part(1, digest, runs, places, output.getvalue().to_pybytes())
+    digest = hashlib.sha256(msgspec.msgpack.encode(runs))
+    digest.update(np.ascontiguousarray(entries.seconds, "<i8").data)
+    digest.update(np.ascontiguousarray(entries.values, "<f8").data)
+    blocks: list[_Block] = []
+    for row in range(0, entries.seconds.size, BLOCK_ROWS):
+        seconds, values = entries.select_rows(slice(row, row + BLOCK_ROWS))
+        start, middle = int(seconds[0]), seconds.size // 2
+        step = int(seconds[middle] - seconds[middle - 1])
+        exponent, integers = _convert_values(values)
+        data = encode_columns([seconds - (start + step * _ROW_INDICES[: seconds.size]), integers])
+        blocks.append(_Block(start, step, exponent, len(data), _codec.compress(data, asbytes=True)))
+    return Part(1, blocks, digest.hexdigest()[:32], runs)
 
 
-def _scale_decimals(values: FloatArray) -> tuple[int | None, IntArray | FloatArray]:
-    """Return the fewest decimal places that give every value bit for bit, and those integers."""
+def _convert_values(values: FloatArray) -> tuple[int, IntArray]:
+    """Return a `_Block.exponent` that gives every value bit for bit, and its integers."""
 
-    def scale_values(selected: FloatArray, places: int) -> IntArray | None:
+    def scale_values(selected: FloatArray, scale: FloatArray) -> tuple[IntArray, BoolArray]:
         with np.errstate(invalid="ignore", over="ignore"):
-            integers = np.rint(selected * 10.0**places).astype(np.int64)
-        is_exact = np.array_equal((integers / 10.0**places).view(np.int64), selected.view(np.int64))
-        return integers if is_exact else None
+            integers = np.rint(selected * scale).astype(np.int64)
+        return integers, ((integers / scale).view(np.int64) == selected.view(np.int64)).all(axis=-1)
 
-    sample = values[:: -(-values.size // _SAMPLE_ROWS)].copy()
-    for places in range(_MAX_DECIMAL_PLACES + 1):
-        if scale_values(sample, places) is not None and (
-            (integers := scale_values(values, places)) is not None
-        ):
-            return places, integers
-    return None, values
+    is_possible = scale_values(values[:: -(-values.size // _SAMPLE_ROWS)].copy(), _SCALES)[1]
+    for exponent in np.flatnonzero(is_possible)[:_TRIED_EXPONENT_COUNT].tolist():
+        integers, is_exact = scale_values(values, _SCALES[exponent])
+        if is_exact:
+            return exponent, integers
+    # Loggers that compute in single precision leave 29 such bits.
+    used_bits = int(np.bitwise_or.reduce(values.view(np.int64))) | 1 << 52
+    shift = (used_bits & -used_bits).bit_length() - 1
+    return ~shift, values.view(np.int64) >> shift

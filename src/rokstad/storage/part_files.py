@@ -4,6 +4,7 @@ The log has only their headers, so that neither a start nor a backup reads them 
 synced before its header.
 """
 
+import functools
 import secrets
 from pathlib import Path
 
@@ -22,10 +23,11 @@ class PartFiles:
 
     def __init__(self, store_directory: Path | None) -> None:
         self._store_directory = store_directory
+        self._get_directory = functools.cache(self._derive_directory)
 
     def save_payload(self, link: str, chunk: LogChunk) -> LogChunk:
         """Sync the file of a part, and return what the log stores of `chunk`."""
-        if (path := self._find_path(link, chunk.header)) is None:
+        if (path := self._find_path(link, chunk.header.key)) is None:
             return chunk
         with translate_os_errors():
             write_private_file(path, encode_document(_VERSION, chunk))
@@ -33,15 +35,19 @@ class PartFiles:
 
     def load_payload(self, link: str, logged: LogChunk) -> LogChunk:
         """Invert `save_payload`, or raise `DamagedDataError`."""
-        if (path := self._find_path(link, logged.header)) is None:
-            return logged
-        if (chunk := read_document(path, _VERSION, LogChunk)).header != logged.header:
+        return self.read_file(link, logged.header.key) or logged
+
+    def read_file(self, link: str, key: str) -> LogChunk | None:
+        """Return a chunk, or None if no file can have it. Raise `DamagedDataError`."""
+        if (path := self._find_path(link, key)) is None:
+            return None
+        if (chunk := read_document(path, _VERSION, LogChunk)).header.key != key:
             raise DamagedDataError(f"{path} has the part {chunk.header.key!r}")
         return chunk
 
     def is_missing(self, link: str, header: ChunkHeader) -> bool:
         """Return whether `header` is that of a part without a file."""
-        return (path := self._find_path(link, header)) is not None and not path.exists()
+        return (path := self._find_path(link, header.key)) is not None and not path.exists()
 
     def detach_link(self, link: str) -> None:
         """Move the link's files to the directory that the archiver deletes."""
@@ -49,13 +55,13 @@ class PartFiles:
             (parent := self._store_directory / DROPPED_DIRECTORY).mkdir(exist_ok=True)
             directory.rename(parent / secrets.token_hex(8))
 
-    def _get_directory(self, link: str) -> Path:
+    def _derive_directory(self, link: str) -> Path:
         assert self._store_directory
         return self._store_directory / ENTRIES_DIRECTORY / derive_directory_name(link)
 
-    def _find_path(self, link: str, header: ChunkHeader) -> Path | None:
-        if self._store_directory is None or not header.key.startswith(ENTRY_PART_PREFIX):
+    def _find_path(self, link: str, key: str) -> Path | None:
+        if self._store_directory is None or not key.startswith(ENTRY_PART_PREFIX):
             return None
-        if not (digest := header.key.removeprefix(ENTRY_PART_PREFIX)).isalnum():
+        if not (digest := key.removeprefix(ENTRY_PART_PREFIX)).isalnum():
             raise ValueError(f"the digest of a part must be alphanumeric, got {digest[:60]!r}")
         return self._get_directory(link) / f"{digest}.part"

@@ -37,7 +37,12 @@ from rokstad.storage.coverage import (
     subtract_coverage,
 )
 from rokstad.storage.database import DATABASE_NAME, Database
-from rokstad.storage.errors import CorruptDatabaseError, DamagedDataError, translate_os_errors
+from rokstad.storage.errors import (
+    CorruptDatabaseError,
+    DamagedDataError,
+    StorageError,
+    translate_os_errors,
+)
 from rokstad.storage.files import acquire_deletion_lock, lock_directory, quarantine_files, sync_path
 from rokstad.storage.identities import IdentityTable
 from rokstad.storage.log import BlockEntry, ChunkEntry, Entry, MetadataEntry, RecordLog
@@ -295,6 +300,15 @@ class Store:
             _logger.error("stored_data_damaged", link=link, error=str(error))
             self._report_loss(link)
             raise
+
+    def read_part(self, link: str, key: str) -> bytes:
+        """Return the payload of a part. Its key is its hash, so an intact file needs no header."""
+        with suppress(DamagedDataError):
+            if chunk := self.log.part_files.read_file(link, key):
+                return chunk.payload
+        for chunk in self.read_chunks(link, [key]):
+            return chunk.payload
+        raise StorageError(f"a replica of link {link!r} is repairing its copy of the entries")
 
     def merge_summaries(self) -> None:
         """Merge the summaries that have many new entries, so that no write has to."""

@@ -16,7 +16,6 @@ from rokstad.configuration.model import Incarnation
 from rokstad.configuration.register import Author, SensorFields
 from rokstad.configuration.sensor_changes import abandon_backlogs, apply_seals, index_installations
 from rokstad.configuration.sensor_commands import EndInstallations
-from rokstad.delivery.columns import encode_columns
 from rokstad.delivery.cursor import Cursor, decode_cursor, encode_cursor
 from rokstad.delivery.query import QueryPlan
 from rokstad.delivery.reader import read_blocks, read_symbols
@@ -33,6 +32,7 @@ from rokstad.series.register import get_installed_range
 from rokstad.series.seal_log import extend_seal_log
 from rokstad.series.seals import compute_seals
 from rokstad.simulation.field import LinkField
+from rokstad.storage.columns import encode_columns
 from rokstad.storage.summary import SEALED_GENERATION_KEY
 from tests.support.delivery import list_rows
 from tests.support.series_model import SeriesModel

@@ -21,7 +21,8 @@ from rokstad.protocol.ranges import Range
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from rokstad.series.entry_index import Piece
 from rokstad.series.entry_reader import EntryReader
-from rokstad.storage.entry_parts import NO_ENTRIES, Entries
+from rokstad.steps import Steps
+from rokstad.storage.entry_parts import Entries, concatenate_entries
 
 # An installation, and the seconds that its entries can supply.
 _EntryRange = tuple[SensorInfo, int, int]
@@ -121,9 +122,15 @@ class EntryAnswers:
         if not served.entries.revision:
             return
         reader = await served.entries.create_reader()
-        for sensor, start, end in _list_entry_ranges(served, reader, reports):
-            arguments = reader, (sensor, start, end), period, flagged.get(sensor.address, ())
-            await self._workers.run_function(_add_extremes, reports[sensor.address], *arguments)
+        ranges = _list_entry_ranges(served, reader, reports)
+
+        def add_extremes() -> Steps[None]:
+            for each in ranges:
+                address = each[0].address
+                _add_extremes(reports[address], reader, each, period, flagged.get(address, ()))
+                yield
+
+        await self._workers.run_steps(add_extremes(), lambda: None)
 
     async def _answer_fetch(self, request: _FetchRequest) -> bytes:
         served = await self._served.confirm_link(request.link)
@@ -138,7 +145,7 @@ class EntryAnswers:
 
         def read_sensors() -> bytes:
             spans = list(map(read_sensor, request.sensor_ids))
-            seconds, values = map(np.concatenate, zip(NO_ENTRIES, *spans, strict=True))
+            seconds, values = concatenate_entries(spans)
             return encode_rows(SparseRows([each.seconds.size for each in spans], seconds, values))
 
         return await self._workers.run_function(read_sensors)

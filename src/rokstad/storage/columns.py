@@ -1,4 +1,4 @@
-"""The encoding of the int64 columns of a read's reply: narrow differences, and their outliers.
+"""The encoding of int64 columns, in replies and in entries: narrow differences, and their outliers.
 
 It is as small as `codec.packing`, but NumPy runs it without the GIL, and the client decodes it
 without loading a compiled kernel.
