@@ -30,7 +30,8 @@ def check_run(seed: int, faults: list[str], defect: str = "", expected_checker: 
         f"{len(history.latest_results)} latest, {len(history.gap_results)} gap and "
         f"{len(history.aggregate_results)} aggregate results, "
         f"{len(history.notifications)} alarm events, {len(history.rate_tables)} rate tables and "
-        f"{len(history.stale_packets)} stale packets "
+        f"{len(history.stale_packets)} stale packets, "
+        f"{len(history.entries.writes)} writes and {len(history.entries.reads)} queries of entries "
         f"in {time.monotonic() - started_at:.0f} s."
     )
     for fault, injected_at, recovered_at in history.fault_periods:

@@ -57,6 +57,7 @@ class Api:
         *,
         method: str | None = None,
         timeout: float = STREAM_TIMEOUT_SECONDS,
+        may_conflict: bool = False,
     ) -> Iterator[http.client.HTTPResponse]:
         host, port = self._network.listen_hosts[node], self._network.api_ports[node]
         connection = http.client.HTTPSConnection(host, port, timeout=timeout, context=self._context)
@@ -66,7 +67,8 @@ class Api:
             with connection.getresponse() as response:
                 # A revocation that is confirmed, but has yet to reach every node, has status 202.
                 is_incomplete_revocation = (method, response.status) == ("DELETE", 202)
-                if response.status not in (200, 201, 204) and not is_incomplete_revocation:
+                is_expected = is_incomplete_revocation or (may_conflict and response.status == 409)
+                if response.status not in (200, 201, 204) and not is_expected:
                     message = f"{node}: {route} returned {response.status}: {response.read()!r}"
                     if response.status != 503:
                         self._history.failures.append(message)
@@ -93,7 +95,7 @@ class Api:
             if second is not None:
                 body[name] = datetime.fromtimestamp(workload.start + second, UTC).isoformat()
         started_at = time.monotonic()
-        readings = convert_readings(workload, self._read_table(node, body))
+        readings = convert_readings(workload, self.read_table(node, body))
         sensors = workload.get_sensors(link)
         query = Query(started_at, time.monotonic(), sensors, start, end, readings)
         self._history.queries.append(query)
@@ -103,7 +105,7 @@ class Api:
         """Return the rows of each installation, queried by its address."""
         selector = urlencode(create_selector(self._history.workload, None), doseq=True)
         tables = [
-            self._read_table(node, {"link": [each["link"]], "address": each["address"]})
+            self.read_table(node, {"link": [each["link"]], "address": each["address"]})
             for each in self.get_json(node, f"installations?{selector}")["installations"]
         ]
         return np.concatenate([convert_readings(self._history.workload, each) for each in tables])
@@ -125,12 +127,12 @@ class Api:
 
     def query_aggregates(self, node: str, link: str, step: int) -> None:
         workload, started_at = self._history.workload, time.monotonic()
-        table = self._read_table(node, create_selector(workload, link) | {"step": step})
+        table = self.read_table(node, create_selector(workload, link) | {"step": step})
         rows = convert_aggregates(workload, table)
         result = AggregateResult(started_at, workload.get_sensors(link), step, rows)
         self._history.aggregate_results.append(result)
 
-    def _read_table(self, node: str, parameters: dict) -> pa.Table:
+    def read_table(self, node: str, parameters: dict) -> pa.Table:
         body = parameters | {"format": "arrow"}
         with self.open_response(node, "readings", body, timeout=QUERY_TIMEOUT_SECONDS) as response:
             return pa.ipc.open_stream(response.read()).read_all()

@@ -22,6 +22,7 @@ from tests.faults.query_checkers import (
     check_latest,
     check_query_completeness,
 )
+from tests.support.entry_history import check_entry_history
 
 
 def check_durability(history: History) -> Iterator[str]:
@@ -277,6 +278,7 @@ CHECKERS = {
     "aggregates": check_aggregates,
     "notifications": check_notifications,
     "confirmed_changes": check_confirmed_changes,
+    "entries": lambda history: check_entry_history(history.entries),
     "radio_budget": check_radio_budget,
     "liveness": check_liveness,
 }

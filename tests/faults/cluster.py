@@ -40,6 +40,7 @@ class Cluster:
         self.corrupted_files: dict[str, set[tuple[str, bytes]]] = {node: set() for node in NODES}
         # Whether a restore has begun an incarnation since `save_old_disks`.
         self.has_outdated_snapshots = False
+        self.backup_started_at = 0.0
         # The processes that may exit with status 0.
         self.finishing_processes: set[str] = set()
         self._defect = defect

@@ -19,6 +19,7 @@ from rokstad.errors import UnavailableError
 from tests.faults.api import REQUEST_ERRORS, Api, create_selector
 from tests.faults.cluster import MAX_AGE, NODES, Cluster
 from tests.faults.devices import ADDED_LINKS, INITIAL_LINKS, Devices
+from tests.faults.entries import MANUAL_SENSORS, send_random_request
 from tests.faults.history import Batch, History, Stream, Workload
 from tests.faults.stale_sensors import publish_rate_table
 from tests.faults.workload import convert_feed_message, convert_json_readings, convert_readings
@@ -33,7 +34,7 @@ class Consumers:
         self._links = cluster.history.workload.get_links()
         self._newest_seconds = dict.fromkeys(self._links, 0)
         self._is_stopped = threading.Event()
-        self._executor = ThreadPoolExecutor(4 * len(NODES) + 6)
+        self._executor = ThreadPoolExecutor(5 * len(NODES) + 6)
         self._futures = [
             self._executor.submit(self._follow_stream, self._api, self._history, "arrow", None),
             self._executor.submit(
@@ -47,6 +48,7 @@ class Consumers:
                     self._repeat_queries,
                     self._repeat_summaries,
                     self._poll_rate_tables,
+                    self._repeat_entry_requests,
                 )
                 for node in NODES
             ),
@@ -118,7 +120,7 @@ class Consumers:
             parts = []
             for _ in range(len(messages)):
                 _, message = messages.pop(0)
-                if message["sensor_id"] in INITIAL_LINKS | ADDED_LINKS:
+                if message["sensor_id"] in INITIAL_LINKS | ADDED_LINKS | MANUAL_SENSORS:
                     continue
                 readings = convert_feed_message(workload, message)
                 readings = readings[readings["second"] >= next_seconds[message["sensor_id"]]]
@@ -135,6 +137,10 @@ class Consumers:
             end = self._rng.choice([None, start + self._rng.randint(1, 90)])
             with contextlib.suppress(*REQUEST_ERRORS):
                 self._api.query_readings(node, link, start, end)
+
+    def _repeat_entry_requests(self, node: str) -> None:
+        while not self._is_stopped.wait(self._rng.uniform(0.2, 1.5)):
+            send_random_request(self._api, node, self._history.entries, self._rng)
 
     def _repeat_device_queries(self, devices: Devices, node: str) -> None:
         while not self._is_stopped.wait(self._rng.uniform(1, 4)):

@@ -13,11 +13,13 @@ def compute_fingerprint(path: Path) -> tuple[str, bytes]:
 
 
 def list_corrupt_segments(
-    data_directory: Path, fingerprints: Collection[tuple[str, bytes]]
+    data_directory: Path,
+    fingerprints: Collection[tuple[str, bytes]],
+    directory_name: str = "archive",
 ) -> set[str]:
-    """Return the names of the segments that have a file which is still as it was corrupted."""
+    """Return the names of the segments or parts with a file that is still as it was corrupted."""
     names = set()
-    for path in data_directory.glob("store/archive/*/*.*"):
+    for path in data_directory.glob(f"store/{directory_name}/*/*.*"):
         # The running node may have replaced the file.
         with suppress(FileNotFoundError):
             if compute_fingerprint(path) in fingerprints:

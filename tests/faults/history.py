@@ -10,6 +10,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tests.support.entry_history import EntryHistory
+
 ERROR_BOUND = 0.05
 # One of the values that docs/api.md calls invalid.
 ERROR_CODE = -7999.0
@@ -249,6 +251,8 @@ class History:
     fault_start_indices: list[int] = field(default_factory=list)
     confirmed_changes: list[ConfirmedChange] = field(default_factory=list)
     entry_lists: list[EntryList] = field(default_factory=list)
+    # The loaded and manual readings.
+    entries: EntryHistory = field(default_factory=EntryHistory)
     # By link, the monotonic time at which the field had simulated each second.
     tick_times: dict[str, np.ndarray] = field(default_factory=dict)
     fault_periods: list[FaultPeriod] = field(default_factory=list)

@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, nullcontext
+from functools import partial
 from pathlib import Path
 
 from tests.faults import device_faults, disk_faults, machine_faults, radio_faults
@@ -21,6 +22,7 @@ from tests.faults.checkers import find_lagging_sensors
 from tests.faults.cluster import FIELD, MAX_AGE, NODES, Cluster
 from tests.faults.consumers import Consumers
 from tests.faults.devices import INITIAL_LINKS, create_device_history
+from tests.faults.entries import MANUAL_SENSORS, query_entries
 from tests.faults.faulty_field import read_tick_times
 from tests.faults.history import Audit, FaultPeriod, History
 from tests.faults.launcher import FIELD_VARIABLE
@@ -72,6 +74,7 @@ def run_faults(
     if any(FAULTS[fault] in device_faults.FAULTS for fault in faults):
         history.device_history = create_device_history(duration)
         inventory += format_inventory((name, link, link, 0) for name, link in INITIAL_LINKS.items())
+    inventory += format_inventory((name, dam, "", 0) for name, dam in MANUAL_SENSORS.items())
     (directory / "sensors.csv").write_text(inventory)
     with (
         start_webhook_server() as webhook,
@@ -171,6 +174,9 @@ def _finish_collection(cluster: Cluster, *, checks_liveness: bool) -> None:
     cluster.processes.terminate_process(FIELD)
     readings = cluster.query_all_readings(NODES[-1]).readings
     history.audits.append(Audit("the last fault", math.inf, readings, math.inf))
+    for sensor_id in MANUAL_SENSORS:
+        query = partial(query_entries, cluster.api, NODES[-1], history.entries, sensor_id)
+        cluster.wait_for_response(query, f"{NODES[-1]} returns the entries of {sensor_id}")
     if cluster.devices:
         cluster.devices.finish_devices()
         cluster.devices.record_audit("the last fault", NODES[-1], math.inf)

@@ -86,16 +86,20 @@ def audit_fault(cluster: Cluster, fault: str, reader: str) -> Iterator[None]:
 
 
 def back_up_nodes(cluster: Cluster, nodes: list[str], directory_name: str) -> dict[str, Path]:
+    cluster.backup_started_at = time.monotonic()
     backups = {node: cluster.run_directory / directory_name / node for node in nodes}
     for node, path in backups.items():
         data_directory, corrupted = cluster.get_data_directory(node), cluster.corrupted_files[node]
         # An earlier backup's intact copy of a segment is not read again.
         is_new, before = not path.exists(), list_corrupt_segments(data_directory, corrupted)
+        # The log may have lost the header of a part, which then is not read.
+        corrupt_parts = list_corrupt_segments(data_directory, corrupted, "entries")
         arguments = "backup", cluster.directory / node, "--output", path
         output = cluster.processes.run_command(*arguments, may_report_damage=True)
         required = list_corrupt_segments(data_directory, corrupted) if is_new else ()
         # A corrupt entry of the log outlasts the changes of its file.
         allowed = before | {name for name, _ in corrupted if name == "log.sqlite"}
+        allowed |= corrupt_parts
         _check_report(cluster, f"the backup of {node}", output, required, allowed)
     return backups
 
@@ -118,6 +122,7 @@ def restore_cluster(cluster: Cluster, rng: random.Random, backups: dict[str, Pat
         _check_report(cluster, f"the restore of {node}", output, damaged, damaged)
     cluster.has_outdated_snapshots = True
     restored_at = time.monotonic()
+    cluster.history.entries.restore_periods.append((cluster.backup_started_at, restored_at))
     cluster.start_nodes(NODES)
     return restored_at
 

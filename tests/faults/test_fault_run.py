@@ -1,5 +1,6 @@
 """The short fault run. `python -m tests.faults` runs every fault, and the injected defects."""
 
+import math
 import sys
 
 import pytest
@@ -17,4 +18,6 @@ def test_promises_hold_through_a_paused_owner_and_a_power_loss(tmp_path):
     assert min(receipt_times) <= history.audits[0].completed_at
     assert any(table.versions for table in history.rate_tables)
     assert history.stale_packets
+    assert min(write.confirmed_at for write in history.entries.writes) < math.inf
+    assert any(read.seconds.size for read in history.entries.reads)
     assert {schedule.link for schedule in history.schedules} == {*history.workload.get_links()}
