@@ -4,6 +4,7 @@ These rows precede the others of a result, by sensor and then by time. A sensor'
 its radio readings, so its rows stay in time order.
 """
 
+import threading
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -44,6 +45,8 @@ _PAGE_ROWS = 200_000
 _AGGREGATED_ENTRIES_PER_ROW = 10
 # The work of a span, in rows.
 _SPAN_OVERHEAD_ROWS = 200
+# A read releases the GIL every few microseconds, so concurrent ones would mostly exchange it.
+_read_lock = threading.Lock()
 
 # By sensor id and the index of an interval: the unit, and a table with that interval's aggregates.
 SharedIntervals = Mapping[tuple[str, int], tuple[str, Intervals]]
@@ -173,6 +176,17 @@ def find_invalid_entries(
 
 def read_sparse_page(reader: EntryReader, request: ReadRequest) -> Steps[bytes]:
     """Return the reply to a request of a `SparsePage`."""
+    steps = _read_reply(reader, request)
+    while True:
+        try:
+            with _read_lock:
+                next(steps)
+        except StopIteration as stop:
+            return bytes(stop.value)
+        yield
+
+
+def _read_reply(reader: EntryReader, request: ReadRequest) -> Steps[bytes]:
     if request.grid is not None:
         return encode_intervals((yield from _read_intervals(reader, request, request.grid)))
     spans = []

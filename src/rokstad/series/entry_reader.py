@@ -62,16 +62,20 @@ class _BlockCache:
             return parts.get(key) or decode_part_rows(store.read_part(link, key))
 
         self._read_part = read_part
-        self._read_block = lru_cache(_CACHED_BLOCK_COUNT)(lambda k, i: read_part(k).decode_block(i))
+        self._read_shared_block = lru_cache(_CACHED_BLOCK_COUNT)(
+            lambda k, i: read_part(k).decode_block(i)
+        )
 
     def read_rows(self, key: str, first_row: int, end_row: int) -> list[Entries]:
         """Return the rows `[first_row, end_row)` of a part, by block."""
-        return [
-            self._read_block(key, row // BLOCK_ROWS).select_rows(
-                slice(max(first_row - row, 0), end_row - row)
-            )
-            for row in range(first_row - first_row % BLOCK_ROWS, end_row, BLOCK_ROWS)
-        ]
+        blocks = []
+        for row in range(first_row - first_row % BLOCK_ROWS, end_row, BLOCK_ROWS):
+            if first_row <= row and row + BLOCK_ROWS <= end_row:
+                blocks.append(self._read_part(key).decode_block(row // BLOCK_ROWS))
+            else:
+                rows = slice(max(first_row - row, 0), end_row - row)
+                blocks.append(self._read_shared_block(key, row // BLOCK_ROWS).select_rows(rows))
+        return blocks
 
     def read_range(self, key: str, first_row: int, end_row: int, period: Range) -> Entries:
         """Return those rows of a run whose seconds are in `period`."""
