@@ -4,6 +4,7 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from rokstad.alarms.raw_limits import describe_delay
 from rokstad.alarms.rule_effects import check_rule_change
@@ -12,6 +13,8 @@ from rokstad.alarms.settings import iterate_sensors
 from rokstad.formulas.register import get_formula_index
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import Envelope, NewestReading
+from rokstad.protocol.seconds import MIN_SECOND
+from tests.support.delivery import create_block
 from tests.support.entries import AUTHOR
 from tests.support.live import GROUP, LiveNode
 
@@ -167,6 +170,30 @@ async def test_changed_formula_cancels_or_continues_its_alarm():
     assert [event[2] for event in await node.evaluate_alarms()] == ["cancelled"]
     node.set_formula("c", '10 * "p"', start=4)
     assert await node.evaluate_alarms() == [("c", "high", "raised", 4)]
+
+
+async def test_successor_of_a_gauge_raises_while_the_old_one_has_a_backlog():
+    node = await create_node("c", '10 * "p"', high=100)
+    await node.collect_values("p", 0, [0] * 5)
+    assert await node.evaluate_alarms() == []
+    old, links = node.find_sensor("p"), node.context.configuration.links
+    chain = replace(old, valid_until=100), replace(old, address=1, valid_from=100)
+    node.set_configuration(replace(node.context.configuration, links=links | {"L": chain}))
+    await node.collect_values("p", 100, [20] * 5, series_start=100)
+    assert await node.evaluate_alarms() == [("c", "high", "raised", 100)]
+    await node.write_records("L", [create_block(0, 5, [0] * 90 + [20] * 5, 0.5)])
+    assert await node.evaluate_alarms() == [("c", "high", "corrected", 95)]
+    assert node.workers[GROUP].state.progress.evaluated[2] == [(MIN_SECOND, 105)]
+    chain = chain[0], replace(chain[1], valid_until=105)
+    node.set_configuration(replace(node.context.configuration, links=links | {"L": chain}))
+    assert await node.evaluate_alarms() == [("c", "high", "cancelled", 104)]
+
+
+async def test_listed_sensor_that_gets_a_formula_begins_at_its_newest_row():
+    node = await create_node("level", high=100)
+    await node.collect_values("p", 0, [20, 0, 20])
+    node.set_formula("level", '10 * "p"')
+    assert await node.evaluate_alarms() == [("level", "high", "raised", 2)]
 
 
 async def test_rate_of_change_of_a_formula_reaches_before_its_rule():

@@ -134,7 +134,7 @@ class LiveNode(EntryNode):
         )
         if is_radio_link(owned.link):
             worker = LinkWorker(resources, owned)
-            worker._time_estimator.next_vote_time = float("inf")
+            owned.second = 0
         else:
             worker = SeriesWorker(resources, owned, self.delivery.served)
         worker._announce_entries = lambda entries: self.events.extend(

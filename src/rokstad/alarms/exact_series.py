@@ -1,7 +1,7 @@
 """The alarms of entered and computed sensors, whose rows become blocks of exact symbols. No I/O.
 
-The first evaluated range of such a sensor begins at MIN_SECOND, and ends where its rows continue
-after a failover. Between entries, a few gaps stay open for an entry that is made later.
+The first evaluated range of such a sensor begins at MIN_SECOND, so its rows continue after a
+failover at the first gap. Between entries, a few gaps stay open for an entry that is made later.
 """
 
 import math
@@ -18,11 +18,13 @@ from rokstad.alarms.triggers import FORMULA_ERROR, LinkTriggers, list_value_trig
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.codec.quantizer import MIN_ERROR_BOUND, quantize_values, reconstruct_values
-from rokstad.delivery.computed_stream import ComputedRun
+from rokstad.delivery.computed_stream import ComputedRun, ComputedSeries
+from rokstad.delivery.cursor import LATEST
 from rokstad.delivery.messages import EntryBlock
 from rokstad.formulas.register import FormulaIndex, Piece
 from rokstad.formulas.rows import INVALID, Rows, compute_rows, convert_symbols
 from rokstad.protocol.inventory import SensorInfo, has_radio
+from rokstad.protocol.ranges import Range, find_gaps
 from rokstad.protocol.records import Block, Envelope, NewestReading, SymbolRecord
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.protocol.value_batches import ValueRecord
@@ -49,6 +51,23 @@ def has_radio_input(index: FormulaIndex, sensor: SensorInfo) -> bool:
     """Return whether the newest rows of `sensor` follow from radio readings, and not entries."""
     pieces = index.list_pieces(sensor)
     return bool(pieces) and any(has_radio(each.sensor) for each in pieces[-1].inputs)
+
+
+def list_unevaluated_parts(
+    index: FormulaIndex, sensor: SensorInfo, evaluated: Sequence[Range]
+) -> dict[ComputedSeries, int]:
+    """Return a series for each piece with unevaluated seconds, and the second at which it begins.
+
+    So the backlog of a replaced gauge does not delay the alarms of its successor.
+    """
+    if not evaluated:
+        return {ComputedSeries(sensor, LATEST): MIN_SECOND}
+    ends = [each.end for each in index.list_pieces(sensor)[:-1]]
+    return {
+        ComputedSeries(sensor, gaps[0][0], end): gaps[0][0]
+        for start, end in pairwise([MIN_SECOND, *ends, MAX_SECOND])
+        if (gaps := find_gaps(evaluated, start, end))
+    }
 
 
 def select_alarm_rows(run: ComputedRun, first_second: int = MIN_SECOND) -> Rows:

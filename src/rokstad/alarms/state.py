@@ -101,6 +101,8 @@ class Progress(msgspec.Struct, array_like=True):
     # link of their inputs, and of the register.
     entry_revisions: dict[str, int] = {}
     register_revision: int | None = None
+    # Its addresses whose rows follow from entries alone.
+    entered_addresses: list[int] = []
 
     def get_value_end(self, address: int) -> int | None:
         """Return the second after the newest value of `address`, or that of its first silence."""

@@ -7,7 +7,7 @@ from itertools import pairwise
 import numpy as np
 from msgspec.structs import replace
 
-from rokstad.alarms.boundaries import Boundary, RangeBoundaries
+from rokstad.alarms.boundaries import Boundary, RangeBoundaries, create_clear_boundary
 from rokstad.alarms.estimates import add_estimate, bound_estimates, replace_estimate
 from rokstad.alarms.excursions import (
     Excursion,
@@ -43,10 +43,11 @@ from rokstad.protocol.ranges import (
     add_range,
     add_ranges,
     find_gaps,
+    remove_range,
     subtract_ranges,
 )
 from rokstad.protocol.records import Block, Envelope, SymbolRecord
-from rokstad.protocol.seconds import MIN_SECOND
+from rokstad.protocol.seconds import MAX_SECOND
 from rokstad.protocol.validity import get_validity
 from rokstad.protocol.value_batches import ValueBatch, ValueRecord
 from rokstad.series.continuity import StoredRanges
@@ -306,46 +307,38 @@ class ValueEvaluator:
                 ranges = self._update.merge_ranges(address, condition)
                 runs[:] = [run for run in runs if find_gaps(ranges, run.start - 1, run.end + 1)]
 
-    def skip_seconds(self, address: int, end: int) -> None:
-        """Count all seconds before `end` as evaluated. Those that were not have no sample."""
+    def skip_seconds(self, address: int, start: int, end: int) -> None:
+        """Count the seconds `[start, end)` as evaluated. Those that were not have no sample."""
         progress = self._progress
-        evaluated, compared = (
-            progress.evaluated.setdefault(address, []),
-            progress.compared.get(address),
-        )
-        if evaluated and end <= evaluated[0][1]:
+        evaluated = progress.evaluated.setdefault(address, [])
+        if not (gap_ends := dict(find_gaps(evaluated, start, end))):
             return
-        gap_ends = dict(find_gaps(evaluated, MIN_SECOND, end))
+        compared = progress.compared.get(address)
         for ranges in (evaluated, compared.ranges) if compared else (evaluated,):
-            for gap in find_gaps(ranges, MIN_SECOND, end):
+            for gap in find_gaps(ranges, start, end):
                 progress.fill_gap(address, ranges, gap)
         for runs in progress.runs.get(self._series[address][-1].address, {}).values():
             extended = (replace(run, end=gap_ends.get(run.end, run.end)) for run in runs)
             runs[:] = [run for run in extended if find_gaps(evaluated, run.start - 1, run.end + 1)]
 
     def rewind_series(self, address: int, second: int) -> None:
-        """Evaluate the seconds from `second` on again, and no earlier one. Alarms continue."""
-        progress = self._progress
-        compared = progress.compared.get(address)
-        for table in (
-            progress.boundaries,
-            progress.silent_since,
-            progress.newest_seconds,
-            progress.newest_readings,
-        ):
+        """Evaluate the seconds from `second` on again. The alarms stay as they are until then."""
+        progress, compared = self._progress, self._progress.compared.get(address)
+        for table in (progress.silent_since, progress.newest_seconds, progress.newest_readings):
             table.pop(address, None)
         progress.runs.get(self._series[address][-1].address, {}).clear()
         for ranges in (progress.evaluated[address], *([compared.ranges] if compared else ())):
-            ranges[:] = [(MIN_SECOND, second)] if second > MIN_SECOND else []
-        if second == MIN_SECOND:
+            remove_range(ranges, second, MAX_SECOND)
+        by_condition = progress.boundaries.pop(address, {})
+        if not progress.evaluated[address]:
             del progress.evaluated[address]
             return
-        for condition in self._table.active_conditions.get(address, ()):
-            alarm = self._table.find_active_alarm(address, condition)
-            if alarm and alarm.last_raise.value is not None:
-                boundaries = RangeBoundaries(
-                    by_start={MIN_SECOND: Boundary(alarm.last_raise, True)}
-                )
+        for condition, boundaries in by_condition.items():
+            for start, _ in progress.get_ranges(address, condition)[-1:]:
+                last = boundaries.find_boundary([(start, second)]) or create_clear_boundary(start)
+                boundaries.by_start = {k: v for k, v in boundaries.by_start.items() if k < start}
+                is_active = self._table.is_active(address, condition)
+                boundaries.by_start[start] = Boundary(last.first, is_active)
                 progress.boundaries.setdefault(address, {})[condition] = boundaries
 
     def _classify_values(

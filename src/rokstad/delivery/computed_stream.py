@@ -192,7 +192,8 @@ class ComputedStream:
                 known = [each for each in series.readers if each.end > MIN_SECOND]
                 radio_ends = [each.end for each in known if has_radio(each.source.sensor)]
                 # MIN_SECOND would mean that the sensor was added after the stream had begun.
-                empty_second = MIN_SECOND + 1 if max_second == MAX_SECOND else max_second
+                start = max(series.piece.start if series.piece else MIN_SECOND, MIN_SECOND + 1)
+                empty_second = start if max_second == MAX_SECOND else max_second
                 newest = max((each.end for each in known), default=empty_second)
                 self.seek_series(series, min(max_second, *(radio_ends or [newest])))
         return [each for each in answered if each.position != LATEST]

@@ -7,9 +7,9 @@ from contextlib import suppress
 
 from rokstad.alarms import exact_series
 from rokstad.alarms.exact_series import BoundedRecords, get_recent_start, has_radio_input
+from rokstad.alarms.model import Alarm
 from rokstad.alarms.monitor import LinkMonitor
-from rokstad.delivery.computed_stream import ComputedRun, ComputedSeries
-from rokstad.delivery.cursor import LATEST
+from rokstad.delivery.computed_stream import ComputedSeries
 from rokstad.delivery.serving.owned import ServedLinks
 from rokstad.errors import UnavailableError
 from rokstad.formulas.register import get_formula_index
@@ -40,6 +40,8 @@ class SeriesWorker(LinkWorker):
         self._follower_task: asyncio.Task[None] | None = None
         # The rules and the sensors for which `_follower` was built.
         self._follower_inputs: object = None
+        # The second at which each series of `_follower` has begun.
+        self._series_starts: dict[ComputedSeries, int] = {}
         # By address: all seconds of a series of entries. No radio is to supply any of them.
         self._empty_ranges: dict[int, list[Range]] = {}
 
@@ -91,16 +93,26 @@ class SeriesWorker(LinkWorker):
         index = get_formula_index(inventory)
         # A new inventory can have tens of thousands of formulas to index.
         is_radio = await asyncio.to_thread(lambda: [has_radio_input(index, e) for e in sensors])
-        self._empty_ranges.clear()
-        for sensor in (e for e, has_radio in zip(sensors, is_radio, strict=True) if not has_radio):
-            self._empty_ranges[sensor.address] = [(MIN_SECOND, MAX_SECOND)]
-        self._skip_old_entries(monitor, sensors)
-        for address in progress.evaluated.keys() - {each.address for each in sensors}:
+        entered = [
+            e.address for e, has_radio in zip(sensors, is_radio, strict=True) if not has_radio
+        ]
+        # A series begins anew with its first limit, and when it changes between radio and entries.
+        continued = {each.address for each in sensors} - (
+            {*entered} ^ {*progress.entered_addresses}
+        )
+        for address in progress.evaluated.keys() - continued:
             monitor.values.rewind_series(address, MIN_SECOND)
+        progress.entered_addresses = entered
+        self._empty_ranges.clear()
+        self._empty_ranges.update((address, [(MIN_SECOND, MAX_SECOND)]) for address in entered)
+        self._skip_old_entries(monitor, sensors)
 
         def create_follower() -> InputFollower:
-            series = (ComputedSeries(each, self._get_position(each)) for each in sensors)
-            return InputFollower(inventory, series, progress.entry_revisions)
+            self._series_starts = {}
+            for each in sensors:
+                evaluated = progress.evaluated.get(each.address, ())
+                self._series_starts |= exact_series.list_unevaluated_parts(index, each, evaluated)
+            return InputFollower(inventory, self._series_starts, progress.entry_revisions)
 
         follower, revision = create_follower(), progress.register_revision
         if revision is not None and revision < configuration.register_revision:
@@ -118,15 +130,13 @@ class SeriesWorker(LinkWorker):
         )
         return follower
 
-    def _get_position(self, sensor: SensorInfo) -> int:
-        ranges = self.state.progress.evaluated.get(sensor.address)
-        return ranges[0][1] if ranges else LATEST
-
     def _skip_old_entries(self, monitor: LinkMonitor, sensors: Sequence[SensorInfo]) -> None:
         now = time.time()
         for sensor in sensors:
             if sensor.address in self._empty_ranges:
-                monitor.values.skip_seconds(sensor.address, get_recent_start(sensor, now))
+                monitor.values.skip_seconds(
+                    sensor.address, MIN_SECOND, get_recent_start(sensor, now)
+                )
 
     async def _revise_series(
         self, monitor: LinkMonitor, changed: Mapping[ComputedSeries, Sequence[Range]]
@@ -137,48 +147,48 @@ class SeriesWorker(LinkWorker):
         the newest has changed, the newest is evaluated again.
         """
         state, now, is_revised = self.state, time.time(), False
-        alarms, revised = [], dict[int, SensorInfo]()
+        alarms, revised = dict[str, Alarm](), dict[int, SensorInfo]()
         for series, ranges in changed.items():
             address = series.sensor.address
             if not (evaluated := state.progress.evaluated.get(address)):
                 continue
             is_revised |= ranges[0][0] < evaluated[-1][1] and ranges[-1][1] > evaluated[0][1]
-            newest = evaluated[-1 if address in self._empty_ranges else 0][1] - 1
             for alarm in exact_series.iterate_value_alarms(state, address):
                 if has_second(ranges, alarm.last_raise.second):
-                    alarms.append(alarm)
-                    revised[address] = series.sensor
-            if has_second(ranges, newest):
+                    alarms[alarm.id], revised[address] = alarm, series.sensor
+            if has_second(ranges, evaluated[-1][1] - 1):
                 revised[address] = series.sensor
-        blocks = await self.feed.read_blocks(
-            (each.address, each.last_raise.second, each.last_raise.second + 1) for each in alarms
-        )
         starts = await self._find_newest_starts(revised)
-        for alarm in alarms:
-            if not exact_series.is_raise_unchanged(alarm, blocks):
-                second = state.progress.evaluated[alarm.address][-1][1] - 1
-                condition = alarm.trigger.condition
-                state.table.clear_alarm(
-                    alarm.address, condition, second, now=now, is_cancelled=True
-                )
+        seconds = [(each.address, each.last_raise.second) for each in alarms.values()]
+        # An input without an owner must neither cancel an alarm nor delay those of other sensors.
+        with suppress(UnavailableError):
+            blocks = await self.feed.read_blocks((address, s, s + 1) for address, s in seconds)
+            for alarm in alarms.values():
+                if not exact_series.is_raise_unchanged(alarm, blocks):
+                    self._cancel_alarm(alarm, now)
         for address, start in starts.items():
             monitor.values.rewind_series(address, start)
         return is_revised or bool(revised)
 
+    def _cancel_alarm(self, alarm: Alarm, now: float) -> None:
+        address, condition = alarm.address, alarm.trigger.condition
+        second = self.state.progress.evaluated[address][-1][1] - 1
+        self.state.table.clear_alarm(address, condition, second, now=now, is_cancelled=True)
+
     async def _find_newest_starts(self, sensors: Mapping[int, SensorInfo]) -> dict[int, int]:
         """Return a second from which each sensor has the last of its evaluated samples."""
-        evaluated, now = self.state.progress.evaluated, time.time()
-        starts = {
-            address: get_recent_start(each, now)
-            if address in self._empty_ranges
-            else max(evaluated[address][0][1] - each.interval_seconds, MIN_SECOND + 1)
-            for address, each in sensors.items()
-        }
-        entered = starts.keys() & self._empty_ranges.keys()
-        ranges = [(each, starts[each], evaluated[each][-1][1]) for each in entered]
-        for run in await self.feed.read_runs(ranges):
-            if run.rows.seconds.size:
-                starts[run.series.sensor.address] = int(run.rows.seconds[-1])
+        now, starts, ranges = time.time(), {}, []
+        for address, sensor in sensors.items():
+            end = self.state.progress.evaluated[address][-1][1]
+            if address in self._empty_ranges:
+                starts[address] = end - 1
+                ranges.append((address, get_recent_start(sensor, now), end))
+            else:
+                starts[address] = max(end - sensor.interval_seconds, MIN_SECOND + 1)
+        with suppress(UnavailableError):
+            for run in await self.feed.read_runs(ranges):
+                if run.rows.seconds.size:
+                    starts[run.series.sensor.address] = int(run.rows.seconds[-1])
         return starts
 
     async def _evaluate_runs(
@@ -190,24 +200,20 @@ class SeriesWorker(LinkWorker):
         """Evaluate the next rows, and return whether `follower` can continue."""
         evaluated, now = self.state.progress.evaluated, time.time()
         runs, batch, second_count = follower.stream.compute_runs(), BoundedRecords(), 0
-        if started := [e for e in runs if not evaluated.get(e.series.sensor.address)]:
+        if started := [each for each in runs if each.series.sensor.address not in evaluated]:
             for run in started:
                 # The newest sample of a slow sensor precedes its newest second.
-                sensor = run.series.sensor
-                start = max(run.start - sensor.interval_seconds, MIN_SECOND) + 1
-                monitor.values.skip_seconds(sensor.address, start)
-            # A successor would begin at a later second.
-            self.committer.request_commit()
-            if any(each.series.sensor.interval_seconds > 1 for each in started):
-                return False
+                start = max(run.start - run.series.sensor.interval_seconds, MIN_SECOND) + 1
+                monitor.values.skip_seconds(run.series.sensor.address, MIN_SECOND, start)
+            self.committer.request_commit()  # A successor would begin at a later second.
+            return False
         for run in runs:
             rows = exact_series.select_alarm_rows(run, get_recent_start(run.series.sensor, now))
-            address = run.series.sensor.address
-            if address not in self._empty_ranges:
-                start = int(rows.seconds[0]) if rows.seconds.size else run.series.position
-                monitor.values.skip_seconds(address, start)
-            blocks = exact_series.convert_to_blocks(address, rows) if rows.seconds.size else {}
-            for block, bounds in blocks.items():
+            if not rows.seconds.size:
+                continue
+            for block, bounds in exact_series.convert_to_blocks(
+                run.series.sensor.address, rows
+            ).items():
                 batch[block], second_count = bounds, second_count + block.end - block.start
                 if second_count >= _MAX_BATCH_SECONDS:
                     await self._evaluate_batch(monitor, batch)
@@ -215,7 +221,7 @@ class SeriesWorker(LinkWorker):
                     await asyncio.sleep(0)
         envelopes = []
         for series, record in early:
-            if not (series.piece and evaluated.get(series.sensor.address)):
+            if not (series.piece and series.sensor.address in evaluated):
                 continue
             if result := exact_series.convert_early_record(series.sensor, series.piece, record):
                 if isinstance(result[0], Envelope):
@@ -223,17 +229,23 @@ class SeriesWorker(LinkWorker):
                 else:
                     batch[result[0]] = result[1]
         await self._evaluate_batch(monitor, batch, envelopes)
-        self._close_gaps(monitor, runs)
+        for run in runs:
+            self._close_gaps(monitor, run.series, now)
         return True
 
-    def _close_gaps(self, monitor: LinkMonitor, runs: Sequence[ComputedRun]) -> None:
-        for series in (each.series for each in runs):
-            address = series.sensor.address
-            ranges = self.state.progress.evaluated[address]
-            if address not in self._empty_ranges:
-                monitor.values.skip_seconds(address, series.position)
-            elif len(ranges) > exact_series.OPEN_GAP_COUNT + 1:
-                monitor.values.skip_seconds(address, ranges[-exact_series.OPEN_GAP_COUNT - 1][0])
+    def _close_gaps(self, monitor: LinkMonitor, series: ComputedSeries, now: float) -> None:
+        """Count the seconds that `series` has passed without a row as evaluated."""
+        address, gap_count = series.sensor.address, exact_series.OPEN_GAP_COUNT
+        if address in self._empty_ranges:
+            if len(ranges := self.state.progress.evaluated[address]) > gap_count + 1:
+                monitor.values.skip_seconds(address, MIN_SECOND, ranges[-gap_count - 1][0])
+            return
+        is_last = series.end == MAX_SECOND
+        end = series.position if series.piece or is_last else series.end
+        monitor.values.skip_seconds(address, self._series_starts[series], end)
+        if is_last and series.piece is None:  # An input was retired.
+            for alarm in list(exact_series.iterate_value_alarms(self.state, address)):
+                self._cancel_alarm(alarm, now)
 
     async def _evaluate_batch(
         self, monitor: LinkMonitor, batch: BoundedRecords, envelopes: Sequence[Envelope] = ()
