@@ -123,14 +123,17 @@ def test_restored_flash_first_sends_its_seconds_after_the_end_of_the_series():
     rival.assert_acknowledged_samples_are_stored(800)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the clone has the same stream")
 def test_clone_of_a_running_sensor_is_stored_apart():
     run = LinkRun(create_values(3, 600), max_age=20).run_until(200)
     device = run.field.devices[0]
     device.take_samples(run.field._probes, run.field.second)
-    rival = Rival(run)
-    rival.sensor, rival.flash = copy.deepcopy((device.sensor, device.flash))
-    assert run.run_until(500).collector.list_duplicate_addresses() == [0]
+    clone = copy.deepcopy((device.sensor, device.flash))
+    rival = Rival(run.run_until(230))
+    rival.sensor, rival.flash = clone
+    # `Timeline` does this after the clone's pause.
+    rival.flash.renew_stream(77)
+    assert run.run_until(590).collector.list_duplicate_addresses() == [0]
+    rival.assert_acknowledged_samples_are_stored(500)
 
 
 def test_new_flash_at_an_address_of_an_earlier_release_is_asked_for_few_reports():

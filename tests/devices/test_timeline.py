@@ -1,5 +1,6 @@
 """Each sample's reported interval contains its true time, which `check_samples` asserts."""
 
+import copy
 import itertools
 from contextlib import suppress
 
@@ -153,6 +154,24 @@ def test_thousand_power_cuts_in_an_outage_open_few_streams():
         machine.reboot_machine(3)
         machine.run_outage(2)
     assert machine.check_samples().min() == 0 and machine.timeline.flash.find_stream(4) is None
+
+
+@pytest.mark.parametrize("is_in_outage", [False, True])
+@pytest.mark.parametrize(("fault", "seconds"), [("pause_machine", 0.5), ("stall_process", 6)])
+def test_clones_of_a_running_machine_stamp_no_second_in_one_stream(fault, seconds, is_in_outage):
+    original = start_outage()
+    original.run_seconds(0 if is_in_outage else 6)
+    clone, shared_count = copy.deepcopy(original), len(original.sample_times_us)
+    clone.rng.seed(2)
+    shared_id, streams = original.timeline.flash.stream_id, []
+    for machine in original, clone:
+        getattr(machine, fault)(seconds)
+        machine.check_samples()
+        flash = machine.timeline.flash
+        depth = next(each for each in range(9) if flash.find_stream(each).parent_id == shared_id)
+        streams.append(stream := flash.find_stream(depth))
+        assert flash.read_block(stream.start - 1, stream.start).item() < shared_count
+    assert streams[0].stream_id != streams[1].stream_id
 
 
 class PowerLossError(Exception):

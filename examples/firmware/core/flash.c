@@ -186,6 +186,11 @@ static void open_stream(Flash *flash, int64_t next_second, int64_t first_second,
     flash->is_stream_open = true;
 }
 
+void renew_stream(Flash *flash, uint32_t entropy) {
+    flash->boot_nonce = (flash->boot_nonce ^ entropy) % (UINT32_C(1) << NONCE_BITS);
+    flash->is_stream_open = false;
+}
+
 size_t mount_flash(Flash *flash, uint32_t new_series_id, uint32_t boot_nonce, uint8_t *settings) {
     uint8_t record[MAX_RECORD_BYTES];
     *flash = (Flash){

@@ -56,6 +56,8 @@ typedef struct {
 
 /* Reads the link settings and returns their size. An erased chip gets the `new_series_id`. */
 size_t mount_flash(Flash *flash, uint32_t new_series_id, uint32_t boot_nonce, uint8_t *settings);
+/* Stamps the next second in a new stream, whose nonce depends on `entropy`. */
+void renew_stream(Flash *flash, uint32_t entropy);
 void write_settings(Flash *flash, const uint8_t *settings, size_t size);
 
 /* Stores `symbol` at `second` of the clock `clock_id`, unless that second is already written. */

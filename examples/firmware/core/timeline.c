@@ -11,6 +11,8 @@
 #define MAX_UNSAVED_CHANGE_US 50000
 /* The bounds of the input's offsets grow by at least this, so that few samples rewrite the mark. */
 #define INPUT_RESOLUTION_US 10000
+/* A shorter gap in the samples is taken for a stall of the process. */
+#define MIN_SNAPSHOT_SECONDS 5
 /* Each gap that is closed costs a run record, so the least such gap doubles after this many. */
 #define BURSTS_PER_DOUBLING 32
 /* Stands for the offsets of no sample. */
@@ -165,8 +167,11 @@ void add_sample(Timeline *timeline, const Offset *input_offset, const Measuremen
     int64_t gap_start = timeline->sample_end, end = get_flash_end(timeline->flash);
     Offset input = input_offset ? *input_offset : (Offset){0, 0};
     timeline->sample_end = timeline->second + 1;
+    bool was_stopped = timeline->second - end >= MIN_SNAPSHOT_SECONDS;
     if (timeline->is_synchronized && !timeline->has_unverified_samples && measurement &&
         is_consistent(timeline, measurement)) {
+        /* The machine may have been cloned while it was stopped. Each clone has its own reply. */
+        if (was_stopped) renew_stream(timeline->flash, (uint32_t)measurement->link_us);
         Offset offset = add_intervals(measure_residual(timeline, measurement), input);
         uint8_t time_error = classify_error(compute_error(offset, 0) + measurement->error_us);
         /* While link time's error grows, the class never falls, so that streams are few. */
@@ -175,8 +180,8 @@ void add_sample(Timeline *timeline, const Offset *input_offset, const Measuremen
         return;
     }
     timeline->has_unverified_samples = true;
-    /* The flash would close the run, and only its open run can be unstamped. */
-    if (timeline->second - end >= SECTOR_CELLS) desynchronize(timeline);
+    /* The flash could also close the run, and only its open run can be unstamped. */
+    if (was_stopped) desynchronize(timeline);
     if (timeline->is_synchronized && mark->tail_start == NO_MARK_SECOND) mark->tail_start = end;
     if (gap_start < timeline->second) record_gap(mark, gap_start, timeline->second);
     if (input_offset) {
@@ -286,6 +291,7 @@ Verification advance_second(Timeline *timeline, const Measurement *measurement) 
     if (get_next_second(timeline->flash) > link_second + MAX_REPEATED_SECONDS) {
         return classify_error(measurement->error_us) ? SAMPLES_UNVERIFIED : FLASH_IS_AHEAD;
     }
+    if (!timeline->is_synchronized) renew_stream(timeline->flash, (uint32_t)measurement->link_us);
     if (timeline->has_unverified_samples) {
         /* A line that arrived during the round trip belongs to the next sample. */
         int64_t end = select_min(predict_second(timeline, first->sent_us) + 2, timeline->second);

@@ -21,7 +21,6 @@ from rokstad.gateway.anchors import compute_max_drift, create_anchor
 from rokstad.gateway.clock_messages import SensorTime
 from rokstad.gateway.offsets import UNKNOWN_ERROR_US, Offset, classify_error, create_offset
 from rokstad.protocol.link import MICROSECONDS
-from rokstad.sensor.cell_ring import SECTOR_CELLS
 from rokstad.sensor.flash import LINK_CLOCK_ID, Flash
 
 # An oscillator that is 200 ppm fast gains less than this in a 72-hour outage.
@@ -36,6 +35,8 @@ _MAX_SAVED_AGE_SECONDS = 60
 _MAX_UNSAVED_CHANGE_US = 50_000
 # The bounds of the input's offsets grow by at least this, so that few samples rewrite the mark.
 _INPUT_RESOLUTION_US = 10_000
+# A shorter gap in the samples is taken for a stall of the process.
+_MIN_SNAPSHOT_SECONDS = 5
 # Each gap that is closed costs a run record, so the least such gap doubles after this many.
 _BURSTS_PER_DOUBLING = 32
 
@@ -125,14 +126,17 @@ class Timeline:
         """
         gap_start, self._sample_end = self._sample_end, self.second + 1
         is_current = self.is_synchronized and not self._has_unverified_samples
+        end = self._get_flash_end()
+        was_stopped = self.second - end >= _MIN_SNAPSHOT_SECONDS
         if is_current and measurement and self._is_consistent(measurement):
+            if was_stopped:
+                self._renew_stream(measurement)
             offset = self._measure_residual(measurement).add_interval(input_offset or Offset(0, 0))
             self._update_time_error(offset.compute_error(0), measurement)
             return
         self._has_unverified_samples = True
-        end = self._get_flash_end()
-        if self.second - end >= SECTOR_CELLS:
-            # The flash would close the run, and only its open run can be unstamped.
+        if was_stopped:
+            # The flash could also close the run, and only its open run can be unstamped.
             self._desynchronize()
         mark = self._mark
         if self.is_synchronized and mark.tail_start == NO_SECOND:
@@ -173,6 +177,8 @@ class Timeline:
             link_second += round_seconds(self._measure_residual(measurement).midpoint_us)
         if not self._validate_series_end(link_second, measurement):
             return False
+        if not self.is_synchronized:
+            self._renew_stream(measurement)
         if self._has_unverified_samples:
             residual = self._measure_residual(first).compute_hull(
                 self._measure_residual(measurement)
@@ -182,6 +188,10 @@ class Timeline:
             self._stamp_samples(residual, measurement, min(measured_end, self.second))
         self._adopt_measurement(measurement, link_second)
         return True
+
+    def _renew_stream(self, measurement: Measurement) -> None:
+        """The machine may have been cloned while it was stopped. Each clone has its own reply."""
+        self._flash.renew_stream(measurement.link_us)
 
     def _record_fault(self, residual: Offset) -> None:
         """Keep the evidence of a fault, since a reboot would leave its samples with one anchor."""

@@ -165,6 +165,11 @@ class Flash:
             self.stream_id = self.series_id
             self._open_stream(self.bounds.first_second)
 
+    def renew_stream(self, entropy: int) -> None:
+        """Stamp the next second in a new stream, whose nonce depends on `entropy`."""
+        self._boot_nonce = (self._boot_nonce ^ entropy) % (1 << NONCE_BITS)
+        self._is_stream_open = False
+
     def write_settings(self, settings: bytes) -> None:
         """Replace `settings` atomically and durably."""
         if len(settings) > MAX_SETTINGS_BYTES:
