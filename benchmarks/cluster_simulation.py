@@ -11,12 +11,14 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from threadpoolctl import threadpool_limits
 
 from tests.support.simulated_cluster.archives import run_archive_seed
 from tests.support.simulated_cluster.edge import run_edge_seed
 from tests.support.simulated_cluster.random_run import run_seed
+from tests.support.simulated_cluster.register_run import run_register_seed
 
 
 def main() -> int:
@@ -26,8 +28,11 @@ def main() -> int:
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     parser.add_argument("--edge", action="store_true", help="add an edge collector and its faults")
     parser.add_argument("--archives", action="store_true", help="give the nodes sealed files")
+    parser.add_argument("--register", action="store_true", help="add commands, restores and alarms")
     arguments = parser.parse_args()
     run = run_edge_seed if arguments.edge else run_archive_seed if arguments.archives else run_seed
+    if arguments.register:
+        run = partial(run_register_seed, has_alarms=True)
     seeds = range(arguments.first, arguments.first + arguments.count)
     totals: Counter[str] = Counter()
     failed_seeds = []

@@ -72,9 +72,11 @@ def test_cluster_returns_from_a_bucket_after_the_loss_of_every_disk(server, scen
         cluster.kill_nodes(*names)
         cluster.delete_disks(*names)
         interrupted = start_restore(cluster, LOCATION, "--keep-token")
+        cluster.start_nodes(*names[:-1])
+        assert any(f"No answer from {names[-1]}," in line for line in interrupted.stdout)
         interrupted.kill()
         finish_restore(interrupted, -9)
-        cluster.start_nodes(*names)
+        cluster.start_nodes(names[-1])
         cluster.wait_for_control_plane()
         with cluster.create_client() as client:
             check_range(client, SENSORS[0], END - 3600, END)

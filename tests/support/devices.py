@@ -51,10 +51,11 @@ class DeviceLink:
         arguments = self._cluster_option, "--link", self.link, "--output", self.directory
         run_command("provision", *arguments, *options)
 
-    def start_gateway(self, clock_error_seconds=0):
+    def start_gateway(self, clock_error_seconds=0, *options):
         arguments = self.directory / "gateway.toml", self._cluster_option, "--listen", self.address
         airtime_option = f"--airtime-file={self.directory}/airtime.json"
-        process = start_with_wrong_clock(clock_error_seconds, "gateway", *arguments, airtime_option)
+        arguments = "gateway", *arguments, airtime_option, *options
+        process = start_with_wrong_clock(clock_error_seconds, *arguments)
         self.cluster.commands.append(process)
         return process
 

@@ -94,7 +94,7 @@ class RecoveryPlan:
 
 def plan_recovery(directory: Path, source: str = "") -> RecoveryPlan:
     """Ask every node for its copy. By default, the plan continues from the newest one."""
-    copies = asyncio.run(_describe_copies(directory))
+    copies = asyncio.run(describe_copies(directory))
     if not copies:
         raise UnavailableError("no node answers; start those that are left")
     if source and source not in copies:
@@ -136,7 +136,8 @@ def _open_session(directory: Path) -> "aclosing[ClusterSession]":
     return aclosing(session)
 
 
-async def _describe_copies(directory: Path) -> dict[str, CopyDescription]:
+async def describe_copies(directory: Path) -> dict[str, CopyDescription]:
+    """Return the state of each node that answers, whatever its incarnation."""
     async with _open_session(directory) as session:
         nodes, copies, asked = dict(session.nodes), dict[str, CopyDescription](), set[str]()
         while names := nodes.keys() - asked:

@@ -104,9 +104,17 @@ def restore_cluster(
         print_suspension(directory, token_name)
         typer.echo("The cluster collects. Sending the history, newest first.")
 
+    def print_silence(names: list[str]) -> None:
+        typer.echo(
+            f"No answer from {', '.join(names)}, which can stop the restore. Start each, or give "
+            f"it up with `rokstad cluster recover {directory}`."
+        )
+
     options = restore.RestoreOptions(snapshot, radio_key, keep_token)
     with _show_progress() as report_progress:
-        report = restore.RestoreReport(print_instructions, print_start, report_progress)
+        report = restore.RestoreReport(
+            print_instructions, print_start, report_progress, print_silence
+        )
         restore.restore_cluster(directory, location, options, report)
     typer.echo(f"Sent {report.byte_count:,} bytes. A majority of each link's replicas has them.")
     _raise_problems("these parts were not restored:", report.problems)

@@ -1,9 +1,10 @@
 """The production alarm workers and notifiers on simulated nodes, and a run that checks them."""
 
 import asyncio
+import copy
 import random
 from collections import Counter, defaultdict
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, contextmanager
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
@@ -110,9 +111,9 @@ class AlarmNode(SimulatedNode):
 
     is_configuration_current = True
 
-    def __init__(self, webhook, *arguments):
+    def __init__(self, webhook, rules, *arguments):
         super().__init__(*arguments)
-        self._webhook, self._task = webhook, None
+        self._webhook, self._rules, self._task = webhook, rules, None
         self.loop = VirtualLoop(self.scheduler)
         self.loop.set_exception_handler(lambda _, context: self.errors.append(context))
         self.errors = []
@@ -123,7 +124,7 @@ class AlarmNode(SimulatedNode):
         super().start_process()
         self._data_plane = SimulatedDataPlane(self)
         settings = SimpleNamespace(
-            get_rules=lambda: RULES, get_value=lambda: SETTINGS, get_channel_times=dict
+            get_rules=lambda: self._rules, get_value=lambda: SETTINGS, get_channel_times=dict
         )
         resources = WorkerResources(
             self,
@@ -158,9 +159,60 @@ class AlarmNode(SimulatedNode):
 
 
 class AlarmCluster(SimulatedCluster):
-    def __init__(self, options, webhook):
-        self.node_type = partial(AlarmNode, webhook)
+    def __init__(self, options, rules):
+        self.webhook = SimulatedWebhook(random.Random(options.seed))
+        self.node_type = partial(AlarmNode, self.webhook, rules)
         super().__init__(options)
+
+    def heal_faults(self):
+        super().heal_faults()
+        self.webhook.is_healed = True
+
+    async def fetch_transfers(self, link, requests):
+        """Stand for the request to the owner of a link from which sensors have moved."""
+        node = self.nodes.get(self.coordinator.owners.get(link))
+        if not (node and node.get_owner(link) and (worker := node.evaluators.workers.get(link))):
+            raise UnavailableError(link)
+        task = node.loop.create_task(worker.export_series(copy.deepcopy(requests)))
+        for _ in range(50):
+            await asyncio.sleep(0.1)
+            if task.done() and not task.cancelled():
+                return copy.deepcopy(task.result())
+        raise UnavailableError(link)
+
+    def read_log(self, link):
+        """Return the views of the link's logged events, oldest first, and its worker."""
+
+        async def read_events():
+            scan, reader = LogScan(LogQuery(Selection(), limit=20_000)), worker.create_log_reader()
+            for header in reader.headers:
+                scan.add_entries(await reader.read_original_entries(header), worker.owned.sensors)
+            return merge_log_parts([scan.create_part()], 20_000).events[::-1]
+
+        node = self.nodes[self.coordinator.owners[link]]
+        worker = node.evaluators.workers[link]
+        task = node.loop.create_task(read_events())
+        self.wait_until(task.done)
+        return task.result(), worker
+
+
+@contextmanager
+def open_alarm_cluster(options, rules, rng):
+    """Yield a cluster whose alarm workers read its virtual time."""
+    refuse_vote = AsyncMock(side_effect=UnavailableError)
+    with ExitStack() as stack:
+        cluster = stack.enter_context(closing(AlarmCluster(options, rules)))
+        for target, replacement in {
+            "time.monotonic": lambda: cluster.scheduler.now,
+            "time.time": lambda: START_SECOND + cluster.scheduler.now,
+            "rokstad.node.alarms.moves.AlarmRequestRouter": lambda _: cluster,
+            "secrets.token_hex": lambda byte_count: rng.randbytes(byte_count).hex(),
+            "rokstad.node.alarms.link_clock.vote_link_time": refuse_vote,
+            "rokstad.node.alarms.worker.vote_link_time": refuse_vote,
+        }.items():
+            stack.enter_context(patch(target, replacement))
+        stack.callback(_close_loops, cluster)
+        yield cluster
 
 
 def run_alarm_seed(seed):
@@ -177,32 +229,19 @@ def run_alarm_seed(seed):
         samples=np.repeat(levels, 5, axis=1),
         radio=RadioSettings(loss=rng.choice((0.0, 0.05, 0.2))),
     )
-    webhook = SimulatedWebhook(random.Random(seed))
-    with ExitStack() as stack:
-        cluster = stack.enter_context(closing(AlarmCluster(options, webhook)))
-        for target, replacement in {
-            "time.monotonic": lambda: cluster.scheduler.now,
-            "time.time": lambda: START_SECOND + cluster.scheduler.now,
-            "secrets.token_hex": lambda byte_count: rng.randbytes(byte_count).hex(),
-            "rokstad.node.alarms.link_clock.vote_link_time": AsyncMock(
-                side_effect=UnavailableError
-            ),
-        }.items():
-            stack.enter_context(patch(target, replacement))
-        stack.callback(_close_loops, cluster)
+    with open_alarm_cluster(options, RULES, rng) as cluster:
         injector = FaultInjector(cluster)
         injector.run_for(FAULT_SECONDS)
         cluster.heal_faults()
-        webhook.is_healed = True
         cluster.wait_for_convergence()
         # A merge of two branches waits for up to a minute.
         cluster.run_for(70)
         validate_history(cluster.history)
-        logged, worker = _read_log(cluster)
-    alarms = worker.committer.open_alarms
+        logged, worker = cluster.read_log(LINK)
+    webhook, alarms = cluster.webhook, worker.committer.open_alarms
     has_rollback = worker.state.chunks.merged_ends or ROLLBACK_FAULTS & injector.counts.keys()
     _check_occurrences(options.samples[0], alarms)
-    _check_notifications(logged, alarms, webhook.received, has_rollback)
+    check_notifications(logged, alarms, webhook.received, has_rollback)
     return Counter(
         events=len(logged),
         repeats=len(webhook.received) - len(logged),
@@ -215,22 +254,6 @@ def _close_loops(cluster):
     for node in cluster.nodes.values():
         node.kill_process()
         node.loop.close()
-
-
-def _read_log(cluster):
-    """Return the views of the link's logged events, oldest first, and its worker."""
-
-    async def read_log():
-        scan, reader = LogScan(LogQuery(Selection(), limit=20_000)), worker.create_log_reader()
-        for header in reader.headers:
-            scan.add_entries(await reader.read_original_entries(header), worker.owned.sensors)
-        return merge_log_parts([scan.create_part()], 20_000).events[::-1]
-
-    node = cluster.nodes[cluster.coordinator.owners[LINK]]
-    worker = node.evaluators.workers[LINK]
-    task = node.loop.create_task(read_log())
-    cluster.wait_until(task.done)
-    return task.result(), worker
 
 
 def _check_occurrences(samples, alarms):
@@ -254,7 +277,7 @@ def _check_occurrences(samples, alarms):
     assert not differences, f"(expected, actual) alarms: {differences}"
 
 
-def _check_notifications(logged, alarms, received, has_rollback):
+def check_notifications(logged, alarms, received, has_rollback):
     first_arrivals = {}
     for view in received:
         first_arrivals.setdefault(view.id, view)

@@ -10,6 +10,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from rokstad.alarms.rules import LimitRule
 from rokstad.configuration.incarnations import Recovery, create_first_generation
 from rokstad.configuration.local_copy import AcceptorState, CopyUpdate
 from rokstad.configuration.model import Incarnation
@@ -36,6 +37,7 @@ from rokstad.storage.columns import encode_columns
 from rokstad.storage.summary import SEALED_GENERATION_KEY
 from tests.support.delivery import list_rows
 from tests.support.series_model import SeriesModel
+from tests.support.simulated_cluster.alarms import check_notifications, open_alarm_cluster
 from tests.support.simulated_cluster.cluster import START_SECOND, ClusterOptions, SimulatedCluster
 from tests.support.simulated_cluster.faults import FaultInjector
 from tests.support.simulated_cluster.flashes import FlashSlot
@@ -45,6 +47,8 @@ from tests.support.simulated_cluster.validators import validate_configurations
 _FAULT_SECONDS, _SAMPLE_COUNT, _COMMAND_COUNT = 70, 100, 5
 _LAST_SECOND = START_SECOND + _SAMPLE_COUNT - 5
 _INTERVAL_SECONDS = 0.7
+# Every value is above the first limit, and those of the second link are above both.
+_RULE = LimitRule(name="limit", high=-1, high_high=898.5, hysteresis=0.2)
 _AUTHOR = Author("admin", 1)
 _RESTORED_INCARNATION = Incarnation(1000, 1)
 
@@ -313,7 +317,7 @@ class RegisterRun:
         return rows
 
     def validate_final_state(self):
-        """Wait until the stream has the last sample of every sensor, and compare it."""
+        """Wait until the stream has the last sample of every sensor, and return the equal query."""
         cluster, rows = self._cluster, []
 
         def is_complete():
@@ -343,6 +347,7 @@ class RegisterRun:
             series = self._choose_owner(sensor.link)[1].get_series(sensor.address)
             self.counts["excluded_ranges"] += len(series.list_excluded())
             self.counts["forked_addresses"] += bool(series.view.list_branch_ids(sensor.address))
+        return rows
 
     def _validate_branches(self):
         """A branch that ends with a flash's newest stream has only samples of that flash."""
@@ -377,7 +382,33 @@ class RegisterRun:
                     )
 
 
-def run_register_seed(seed: int) -> Counter[str]:
+def _check_alarms(cluster, rows):
+    """A limit that a sensor's last value has reached has one active alarm, on any link."""
+    last_values = {row[0]: row[2] for row in rows if row[2] is not None}
+    expected = [
+        (sensor_id, condition)
+        for sensor_id, value in last_values.items()
+        for condition in ("high", "high_high")
+        if value >= getattr(_RULE, condition)
+    ]
+    actual, event_count = [], 0
+    for link in cluster.links:
+        logged, worker = cluster.read_log(link)
+        alarms, event_count = worker.committer.open_alarms, event_count + len(logged)
+        check_notifications(logged, alarms, cluster.webhook.received, has_rollback=True)
+        actual += [
+            (worker.owned.sensors[each.address].sensor_id, each.trigger.condition)
+            for each in alarms
+            if each.is_active and each.trigger.rule == _RULE.name
+        ]
+    assert sorted(actual) == sorted(expected), (
+        Counter(actual) - Counter(expected),
+        Counter(expected) - Counter(actual),
+    )
+    return event_count
+
+
+def run_register_seed(seed: int, *, has_alarms: bool = False) -> Counter[str]:
     """Return the counts of what the run exercised. A violation raises `AssertionError`."""
     rng = random.Random(seed)
     replica_count, has_restore = rng.choice((3, 3, 5)), rng.random() < 0.3
@@ -387,7 +418,11 @@ def run_register_seed(seed: int) -> Counter[str]:
         seed=seed, node_count=replica_count, replica_count=replica_count, link_count=2,
         sensor_count=3, sample_count=_SAMPLE_COUNT,
     )  # fmt: skip
-    with closing(SimulatedCluster(options)) as cluster:
+    with (
+        open_alarm_cluster(options, [_RULE], rng)
+        if has_alarms
+        else closing(SimulatedCluster(options))
+    ) as cluster:
         run = RegisterRun(cluster, device_events)
         injector = FaultInjector(cluster)
         if has_restore:
@@ -400,6 +435,10 @@ def run_register_seed(seed: int) -> Counter[str]:
         injector.run_for(_FAULT_SECONDS - cluster.scheduler.now)
         cluster.heal_faults()
         cluster.clients.is_enabled = run.is_operating = False
-        run.validate_final_state()
+        rows = run.validate_final_state()
+        if has_alarms:
+            # A merge of two branches waits for up to a minute.
+            cluster.run_for(70)
+            run.counts["events"] = _check_alarms(cluster, rows)
         validate_configurations(cluster.history)
     return run.counts

@@ -25,7 +25,7 @@ from rokstad.admin.cluster_backup.repository import (
 from rokstad.admin.cluster_backup.seeding import Seeding
 from rokstad.admin.cluster_backup.verification import SegmentDownloader
 from rokstad.admin.directory import ClusterDirectory
-from rokstad.admin.recovery import replace_admin_token
+from rokstad.admin.recovery import describe_copies, replace_admin_token
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.errors import InvalidInputError, RokstadError, UnavailableError
@@ -77,6 +77,8 @@ class RestoreReport:
     # Takes the name of any new token in client.toml.
     on_started: Callable[[str | None], None]
     on_progress: Callable[[str], None]
+    # Takes the nodes that do not answer while others do, whenever they change.
+    on_silent_nodes: Callable[[list[str]], None] = lambda _: None
     byte_count: int = 0
     # What has not been restored.
     problems: list[str] = field(default_factory=list)
@@ -86,7 +88,27 @@ def restore_cluster(
     directory: Path, location: str, options: RestoreOptions, report: RestoreReport
 ) -> None:
     """Restore a snapshot to the nodes of `directory`, or continue to."""
-    run_event_loop(_run_restore(ClusterDirectory(directory), location, options, report))
+
+    async def run_steps() -> None:
+        reporter = asyncio.create_task(_report_silent_nodes(directory, report))
+        try:
+            await _run_restore(ClusterDirectory(directory), location, options, report)
+        finally:
+            reporter.cancel()
+
+    run_event_loop(run_steps())
+
+
+async def _report_silent_nodes(directory: Path, report: RestoreReport) -> None:
+    """A restored replica recovers only from all its peers, so one silent node stops the restore."""
+    reported: list[str] = []
+    while True:
+        await asyncio.sleep(_CHECK_TIMEOUT_SECONDS)
+        if copies := await describe_copies(directory):
+            newest = max((each.configuration for each in copies.values()), key=lambda c: c.version)
+            if (silent := sorted(newest.nodes.keys() - copies.keys())) and silent != reported:
+                report.on_silent_nodes(silent)
+            reported = silent
 
 
 async def _run_restore(
