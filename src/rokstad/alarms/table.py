@@ -323,8 +323,6 @@ class AlarmTable:
         if len(excursions) > 1:
             alarm = replace(alarm, is_backfilled=True, acknowledgement=None)
             self._record_event("raised", alarm, excursions[1].first, now)
-        elif alarm.is_active and not previous.is_active:
-            self._record_event("raised", alarm, added.last_raise, now)
         else:
             self._correct_alarm(previous, alarm, now)
 
@@ -594,7 +592,9 @@ class AlarmTable:
 
     def _correct_alarm(self, previous: Alarm, alarm: Alarm, now: float) -> None:
         """Replace `previous`. A changed time is logged, because earlier events have stated it."""
-        if alarm.started_at != previous.started_at:
+        if alarm.is_active and not previous.is_active:
+            self._record_event("raised", alarm, alarm.last_raise, now)
+        elif alarm.started_at != previous.started_at:
             self._record_event("corrected", alarm, Sample(alarm.started_at), now)
         elif alarm.last_raise.second != previous.last_raise.second:
             self._record_event("corrected", alarm, Sample(alarm.last_raise.second), now)
