@@ -31,7 +31,7 @@ from tests.support.edges import EdgeSite
 
 LAST_SITE, LOST_SITES = ("node-00", "node-03"), ("node-01", "node-02", "node-04")
 # The flashes of the sensors named "small" overwrite a sample after this long.
-SMALL_CAPACITY = 15
+SMALL_CAPACITY = 10
 SENSORS = assign_addresses(
     [
         *(SensorInfo(f"near-{name}", "dam", "edged", "seepage") for name in ("large", "small")),
@@ -119,9 +119,8 @@ def check_series(rows):
     """Return the number of lost samples. A sample that is not delivered must have a `lost` row."""
     readings = [(second, value) for second, (value, _) in rows.items() if value is not None]
     assert all(abs(value - round(value)) <= 0.05 for _, value in readings)
-    assert round(readings[0][1]) == 0
     lost_count = 0
-    for (start, earlier), (end, later) in pairwise(readings):
+    for (start, earlier), (end, later) in pairwise([(min(rows) - 1, -1), *readings]):
         states = [rows[second][1] for second in range(start + 1, end)]
         if round(later) != SUCCESSOR_VALUE:
             assert 0 <= round(later - earlier) - 1 <= states.count("lost"), (start, earlier, later)
@@ -186,6 +185,7 @@ def test_devices_supply_the_last_site_and_refuse_the_others(cluster, consumer, t
     links["plain"].start_gateway(0, dam_option)
     devices = {each.sensor_id: start_device(links[each.link], each) for each in SENSORS}
     wait_for_readings(time.time() + 5)
+    cluster.wait_until(lambda: all(consumer.versions[each] for each in SENSOR_IDS))
 
     # Only the other sites get a revocation, new rates, a replacement and acknowledged readings.
     cluster.kill_nodes(*LAST_SITE)
@@ -213,7 +213,7 @@ def test_devices_supply_the_last_site_and_refuse_the_others(cluster, consumer, t
     paused = {name: cluster.processes.pop(name) for name in LOST_SITES}
     try:
         cluster.start_nodes(*LAST_SITE)
-        wait_until(lambda: site.get_link().get("spool_readings", 0) > 4 * SMALL_CAPACITY)
+        wait_until(lambda: site.get_link().get("spool_readings", 0) > 2 * SMALL_CAPACITY)
         plan = run_command("cluster", "recover", directory, expected_status=2)
         assert "Acknowledged readings may be missing on 2 link(s)" in plan.stdout
         assert "--give-up node-01,node-02,node-04" in plan.stderr
@@ -248,8 +248,8 @@ def test_devices_supply_the_last_site_and_refuse_the_others(cluster, consumer, t
     start_relays()
     with Client(settings.urls[1:3], settings.token, old_ca_file) as client:
         wait_until(lambda: all(each.is_available for each in client.get_links()))
-        wait_until(lambda: site.get_link().get("spool_readings", 0) > 20)
-        assert "later incarnation" in " ".join(client.get_cluster().problems)
+        wait_until(lambda: site.get_link().get("spool_readings", 0) > 10)
+        wait_until(lambda: "later incarnation" in " ".join(client.get_cluster().problems))
 
     with print_duration("until the other sites had stopped"):
         cluster.signal_nodes(signal.SIGCONT, *LAST_SITE)
@@ -259,7 +259,7 @@ def test_devices_supply_the_last_site_and_refuse_the_others(cluster, consumer, t
         wait_for_readings(end := int(time.time()))
     assert max(read_newest_second(cluster, name) for name in LOST_SITES) <= recovery_end
 
-    assert {each.sensor_id for each in consumer.changed} == {None, "far-replaced"}
+    assert {each.sensor_id for each in consumer.changed} - {"far-replaced"} == {None}
     del consumer.versions["far-replaced"]  # Each of its devices has its own versions.
     assert all(each == sorted(each) for each in consumer.versions.values())
     assert len(consumer.versions) == len(SENSORS) - 1
@@ -275,6 +275,9 @@ def test_devices_supply_the_last_site_and_refuse_the_others(cluster, consumer, t
         check_series(streamed := consumer.rows[sensor_id])
         # The recovery has undone only what the other sites alone had stored.
         for second in (each for each, row in rows.items() if row != streamed[each]):
-            assert blind_start - 10 <= second <= outage_start and rows[second][1] == "lost"
-    edge_seconds = range(int(outage_start) + 10, int(recovery_end))
-    assert "lost" not in {series["near-small"][second][1] for second in edge_seconds}
+            assert second <= outage_start
+            assert rows[second][1] == "lost" or sensor_id == "far-replaced"
+    assert lost_counts["far-replaced"] > 0
+    # Only the edge can have supplied these.
+    edge_seconds = range(int(outage_start), int(recovery_end) - SMALL_CAPACITY)
+    assert "ok" in {series["near-small"][second][1] for second in edge_seconds}

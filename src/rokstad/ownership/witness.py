@@ -20,6 +20,8 @@ class WitnessTracker:
 
     def __init__(self, key: bytes) -> None:
         self._key, self._gateway_tag = key, b""
+        # Whether the gateway has had a witness, which shows every branch that the replicas lack.
+        self.is_authentic = False
         # The gateway's authentic records, once it has sent them.
         self._inherited: tuple[Decision, ...] | None = None
         # By tag, oldest first: what this owner has offered.
@@ -31,14 +33,17 @@ class WitnessTracker:
         """Note the `tag` of the gateway's witness, and the whole of it if that was requested."""
         self._gateway_tag = tag
         if witness is not None:
-            is_authentic = hmac.compare_digest(witness.tag, self._compute_tag(witness.records))
-            self._inherited = witness.records if is_authentic else ()
+            self.is_authentic = hmac.compare_digest(witness.tag, self._compute_tag(witness.records))
+            self._inherited = witness.records if self.is_authentic else ()
 
     def find_missing_records(self, durable: LinkSummary, sensor_count: int) -> list[Record] | None:
         """Return the witnessed records that `durable` lacks, or None if they must be requested."""
-        if self._inherited is None:
-            return [] if self._gateway_tag in (b"", self._update_tag(durable)) else None
-        records = (r for r in self._inherited if type(r) is not Branch or r.address < sensor_count)
+        if self._inherited is None and self._gateway_tag:
+            self.is_authentic = self._gateway_tag == self._update_tag(durable)
+            return [] if self.is_authentic else None
+        records = (
+            r for r in self._inherited or () if type(r) is not Branch or r.address < sensor_count
+        )
         merge_records(witnessed := LinkSummary(), records)
         return find_missing_metadata(durable, witnessed)
 
