@@ -9,9 +9,9 @@
 | 500 new seeds of bad days | Exact | Uncertain | Dropped | Most in a seed | Seeds outside the bound |
 |---|---|---|---|---|---|
 | One jump per outage, `841555a1` | 916,275 | 280,991 | 694 | 6 | 0 |
-| Now | %s |
+| Now | 849,729 | 347,635 | 596 | 6 | 0 |
 | Several, `841555a1` | 895,708 | 287,413 | 12,516 | 309 | 1 |
-| Now | %s |
+| Now | 849,232 | 347,951 | 777 | 6 | 0 |
 
 The seeds are 5,000 to 5,499 of `run_bad_day`, whose jumps now begin at 1 s instead of 3. A sample is still dropped where a jump puts two in one second.
 
