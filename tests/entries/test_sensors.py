@@ -1,7 +1,11 @@
 """Sensors without a radio, from the inventory file to a running cluster."""
 
+from collections import Counter
+
 import pytest
 
+from rokstad.admin.creation import create_cluster
+from rokstad.configuration.election import elect_owners
 from rokstad.configuration.placement import group_links
 from rokstad.errors import InvalidInputError
 from rokstad.formats.inventory_file import read_inventory, write_inventory
@@ -39,6 +43,16 @@ def test_link_without_a_radio_shares_no_side_information(tmp_path):
     }
 
 
+def test_sensors_without_a_radio_do_not_unbalance_the_owners_of_radio_links(tmp_path):
+    rows = [f"r{index},A,L{index // 300},strain," for index in range(6 * 300)]
+    rows += [f"m{index},A,,weir," for index in range(1024)]
+    sensors = read_inventory(write_sensors(tmp_path / "sensors.csv", rows))
+    configuration = create_cluster(tmp_path / "cluster", sensors, base_port=20_000, node_count=3)
+    owners = elect_owners(configuration, group_links(configuration.links), {}, configuration.nodes)
+    del owners["no-radio:A"]
+    assert set(Counter(owners.values()).values()) == {2}
+
+
 def test_only_a_sensor_without_a_radio_has_an_interval_above_one_day(tmp_path):
     with pytest.raises(InvalidInputError, match=r"interval_seconds must be in \[1, 86400\]"):
         read_inventory(write_sensors(tmp_path / "sensors.csv", ["r,A,L,weir,604800"]))
@@ -60,13 +74,20 @@ def test_cluster_of_sensors_without_a_radio_is_healthy_and_can_change(tmp_path):
             "no-radio:B": ("normal", 1),
         }
         assert client.get_sensors()["link"].to_pylist() == ["L", "", "", ""]
+        assert client.get_sensors()["error_bound"].to_pylist() == [0.05, 0, 0, 0]
         run_command("status", "--cluster", cluster.directory)
 
+        client.add_reading("m3", 1.5, timestamp="2020-01-01T00:00:00Z")
+        error = run_cluster_command("retire-sensors", "m3", "--at=2019-01-01", expected_status=2)
+        assert "--at must not precede 2020-01-01T00:00:01Z" in error
         run_cluster_command("replace-sensors", "m1")
         run_cluster_command("retire-sensors", "m3")
         run_cluster_command("move-sensors", "m2", "--link", "L")
         error = run_cluster_command("move-sensors", "r", "--link", "no-radio:A", expected_status=2)
         assert "has no radio" in error
-        assert client.read_readings().num_rows == 0
+        assert client.read_readings()["value"].to_pylist() == [1.5]
+        assert client.read_readings(sensor="m3", address=0)["value"].to_pylist() == [1.5]
+        arguments = "--cluster", cluster.directory, "--sensor", "m3", "--start", "1900-01-01"
+        assert " 1.5 " in run_command("extremes", *arguments).stdout
         assert client.get_gaps(sensor=["m1", "m3"]).num_rows == 0
-        assert client.get_latest()["value"].null_count == 4
+        assert client.get_latest()["value"].null_count == 3

@@ -213,7 +213,6 @@ async def test_commits_share_pages_and_outlast_the_retention():
     horizon = encode_horizon(int(time.time()) + 86_400)
     await node.write_records(LINK, [StateRecord(HORIZON_KEY, (1, 1), horizon)])
     node.begin_epoch()
-    # A period can end during the test.
-    assert len(node.store.get_summary(LINK).chunks) <= 2
+    assert len(node.store.get_summary(LINK).chunks) == 1
     assert node.owned_links[LINK].summary.chunks == {}
     assert len(await node.read_rows()) == 100

@@ -272,6 +272,7 @@ def _end_installations(
     installation_id: str | None = None,
 ) -> None:
     from rokstad.admin.administrator import Administrator
+    from rokstad.configuration.sensor_changes import index_installations
     from rokstad.configuration.sensor_commands import EndInstallations
     from rokstad.node.administrator_calls import EndRequest
 
@@ -289,9 +290,10 @@ def _end_installations(
         abandons_backlog=abandons_backlog, replaces_readings=replaces_readings,
         installation_id=new_id,
     )  # fmt: skip
-    commit_command(directory, command)
+    chains = index_installations(commit_command(directory, command), ids)
     typer.echo(f"The sensors are {action} from {format_time(second)}.")
     if action != "retired":
         _print_installation_id(new_id)
-    if not abandons_backlog:
+    ended = (each for chain in chains.values() for each in chain if each.valid_until is not None)
+    if not abandons_backlog and any(map(has_radio, ended)):
         typer.echo("Keep the old devices on the air until they have sent their earlier readings.")

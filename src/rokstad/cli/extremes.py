@@ -50,9 +50,9 @@ def list_extremes(
 def _format_row(row: dict[str, Any]) -> list[object]:
     from rokstad.codec.quantizer import compute_decimal_count
 
-    decimal_count = compute_decimal_count(row["error_bound"])
+    precision = f"{compute_decimal_count(bound)}f" if (bound := row["error_bound"]) else "8g"
     values = [
-        None if row[name] is None else f"{float(row[name]):{sign}.{decimal_count}f}"
+        None if row[name] is None else f"{float(row[name]):{sign}.{precision}}"
         for name, sign in (("excursion", "+"), ("change", "+"), ("min", "-"), ("max", "-"))
     ]
     names = [row[name] for name in ("sensor_id", "kind", "unit")]

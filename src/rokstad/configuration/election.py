@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 
 from rokstad.configuration.model import Configuration
-from rokstad.configuration.placement import LinkGroup
+from rokstad.configuration.placement import LinkGroup, weigh_link
 
 # A change of owner costs a model reload, so only nodes this far above the mean give up links.
 _LOAD_TOLERANCE = 1.15
@@ -44,7 +44,7 @@ def elect_owners(
             ]
             if candidates:
                 elected[link] = min(candidates)[-1]
-                loads[elected[link]] += len(configuration.links[link])
+                loads[elected[link]] += weigh_link(configuration.links, link)
     return elected
 
 
@@ -66,7 +66,7 @@ def rebalance_owners(
         if owner is None or loads[owner] <= limit:
             continue
         links = [link for link in group.links if owners.get(link) == owner]
-        sensor_count = sum(len(configuration.links[link]) for link in links)
+        sensor_count = sum(weigh_link(configuration.links, link) for link in links)
         candidates = recipients.intersection(
             *(configuration.placements[link].owner_candidates for link in links)
         )
@@ -83,5 +83,5 @@ def rebalance_owners(
 def _count_sensors(configuration: Configuration, owners: Mapping[str, str]) -> Counter[str]:
     loads: Counter[str] = Counter()
     for link, owner in owners.items():
-        loads[owner] += len(configuration.links[link])
+        loads[owner] += weigh_link(configuration.links, link)
     return loads

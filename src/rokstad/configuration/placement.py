@@ -18,6 +18,7 @@ from rokstad.configuration.model import Configuration, Inventory, NodeInfo
 from rokstad.configuration.replica_set import ReplicaSet
 from rokstad.configuration.zones import count_zones, get_zone_limit
 from rokstad.prediction.neighbourhood import plan_neighbourhoods
+from rokstad.protocol.inventory import is_radio_link
 
 Members = tuple[str, ...]
 
@@ -25,6 +26,8 @@ Members = tuple[str, ...]
 _LOAD_TOLERANCE = 1.1
 # Growth returns to the fewest copysets if that copies at most this multiple of what it must.
 _COPY_TOLERANCE = 1.25
+# This many sensors without a radio, which nothing decodes, count as one with a radio.
+_ENTERED_SENSORS_PER_RADIO = 32
 
 
 class LinkGroup(NamedTuple):
@@ -34,10 +37,16 @@ class LinkGroup(NamedTuple):
     sensor_count: int
 
 
+def weigh_link(inventory: Inventory, link: str) -> int:
+    """Return the load of a link on its replicas and its owner, in sensors with a radio."""
+    sensor_count = len(inventory[link])
+    return sensor_count if is_radio_link(link) else 1 + sensor_count // _ENTERED_SENSORS_PER_RADIO
+
+
 def group_links(inventory: Inventory) -> list[LinkGroup]:
     """Return the groups of an inventory, largest first."""
     groups = [
-        LinkGroup(links, sum(len(inventory[link]) for link in links))
+        LinkGroup(links, sum(weigh_link(inventory, link) for link in links))
         for links in plan_neighbourhoods(inventory)
     ]
     return sorted(groups, key=lambda group: (-group.sensor_count, group.links))
@@ -50,8 +59,8 @@ def place_new_links(configuration: Configuration) -> Configuration:
     loads, set_loads = Counter[str](), Counter[Members]()
 
     def add_link(link: str, members: Members) -> None:
-        _add_load(loads, members, len(configuration.links[link]))
-        set_loads[members] += len(configuration.links[link])
+        _add_load(loads, members, weigh_link(configuration.links, link))
+        set_loads[members] += weigh_link(configuration.links, link)
 
     def rank_copyset(members: Members) -> tuple[int, int]:
         """The loads of the nodes alone can be balanced without using the sets that overlap."""

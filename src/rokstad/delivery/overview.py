@@ -17,7 +17,13 @@ from rokstad.delivery.messages import LatestReport, NodeReport, SensorReport
 from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_to_datetime
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import SensorInfo, get_radio_link, is_in_service, is_radio_link
+from rokstad.protocol.inventory import (
+    SensorInfo,
+    get_radio_link,
+    has_radio,
+    is_in_service,
+    is_radio_link,
+)
 from rokstad.protocol.sensor_columns import count_in_service
 from rokstad.protocol.validity import find_invalid_values, get_exact_validity
 from rokstad.series.register import get_installed_range, has_start
@@ -56,7 +62,7 @@ def build_sensor_list(
             sensor.unit,
             sensor.description,
             convert_optional_second(series_ends[sensor.sensor_id]),
-            sensor.error_bound,
+            sensor.error_bound if has_radio(sensor) or sensor.formulas else 0.0,
             sensor.interval_seconds,
             sensor.valid_min,
             sensor.valid_max,

@@ -33,7 +33,6 @@ from rokstad.series.entry_reader import EntryReader
 from rokstad.steps import Steps
 from rokstad.storage.entry_parts import Run, decode_part
 from rokstad.storage.files import require_free_space
-from rokstad.storage.packed_summary import PERIOD_SECONDS
 
 # Each commit rewrites its page, so a page of this size takes no further one.
 _FULL_PAGE_BYTES = 16 << 10
@@ -224,11 +223,7 @@ class EntryHandlers:
 
 
 def _append_commit(journal: _Journal, commit: Commit) -> None:
-    page = journal.page
-    # A restore brings back the newest period first, and with it the commits of recent entries.
-    is_outdated = page.recorded_at // PERIOD_SECONDS != time.time() // PERIOD_SECONDS
-    if is_outdated or page.byte_count >= _FULL_PAGE_BYTES:
-        page = _Page()
+    page = journal.page if journal.page.byte_count < _FULL_PAGE_BYTES else _Page()
     chunk = encode_page(page.key, page.recorded_at, [*page.commits, commit])
     if len(chunk.payload) > _MAX_PAGE_BYTES:
         raise InvalidInputError(

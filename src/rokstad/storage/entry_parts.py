@@ -15,6 +15,7 @@ import pyarrow as pa
 from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.protocol.records import ENTRY_PART_PREFIX, ChunkHeader, LogChunk
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
+from rokstad.storage.chunk_index import PERIOD_SECONDS
 from rokstad.storage.columns import decode_columns, encode_columns
 
 # At most 0.5 MB, so that a part delays the link's other writes by a few milliseconds.
@@ -24,6 +25,8 @@ BLOCK_ROWS = 1 << 12
 # As `ChunkHeader.sampled`, this exempts a chunk from every retention.
 ALL_SECONDS = (float(MIN_SECOND), float(MAX_SECOND))
 
+# The periods of the headers: seven years from 1887 on.
+_FIRST_PERIOD, _PERIOD_COUNT = -3000, 256
 _ROW_INDICES = np.arange(BLOCK_ROWS)
 # Values with up to 12 decimal places are stored as integers. A sample suggests how many they have.
 _SCALES = np.array([[10.0**exponent] for exponent in range(13)])
@@ -109,11 +112,10 @@ class Part(PartRows, frozen=True):
     def build_chunk(self) -> LogChunk:
         """Return the record that stores this part.
 
-        Its header depends only on the rows. The hash spreads a load's parts over the periods of
-        their seconds, so that no period of a summary or a backup is large.
+        Its header depends only on the rows. The hash spreads parts over periods that have no radio
+        reading, so that no period of a summary or a backup is large.
         """
-        start, end = min(run.start for run in self.runs), max(run.end for run in self.runs)
-        second = float(start + int(self.digest, 16) % (end - start))
+        second = float((_FIRST_PERIOD + int(self.digest, 16) % _PERIOD_COUNT) * PERIOD_SECONDS)
         header = ChunkHeader(self.key, 0, self.row_count, (second, second), ALL_SECONDS)
         return LogChunk(header, msgspec.msgpack.encode(self))
 

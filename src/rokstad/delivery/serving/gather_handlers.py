@@ -72,7 +72,7 @@ class GatherHandlers:
             if request.entry_revisions is not None:
                 revision = min(revision, request.entry_revisions.get(link, 0))
             period = request.start, request.end
-            addresses = () if request.is_device_query else ranges
+            addresses = () if request.is_device_query and is_radio_link(link) else ranges
             pieces = await self._entries.list_pieces(served, addresses, period, revision)
             extents[link] = LinkExtents(ranges, pieces, revision)
         return extents

@@ -11,11 +11,11 @@ from rokstad.context.node_context import NodeContext
 from rokstad.delivery.messages import GatherRequest
 from rokstad.delivery.selection import group_addresses
 from rokstad.delivery.serving import calls
-from rokstad.delivery.serving.owned import ServedLinks
+from rokstad.delivery.serving.owned import ServedLink, ServedLinks
 from rokstad.delivery.source import LinkSource
 from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_radio_link
 from rokstad.protocol.seconds import MIN_SECOND
 from rokstad.series.branch_inclusions import find_downtime_ends
 from rokstad.series.corrections import InstallationReport, report_installation
@@ -65,6 +65,8 @@ def register_report_handler(context: NodeContext, served_links: ServedLinks) -> 
                     arguments = report.sources, context.store, link, answer.second or MIN_SECOND
                     sources = await asyncio.to_thread(find_downtime_ends, *arguments)
                     answer.reports[address] = replace(report, sources=sources)
+            if not is_radio_link(link):
+                await _add_entry_ends(served_links.get_link(link), answer.reports)
         return answers
 
     _INSTALLATIONS.register_handler(context.transport, answer_command)
@@ -92,6 +94,17 @@ async def fetch_complete_reports(
         if not answer.has_read_quorum:
             raise UnavailableError(f"link {link!r} has no recovered majority of replicas")
     return [report for each in sensors if (report := links[each.link].reports.get(each.address))]
+
+
+async def _add_entry_ends(served: ServedLink, reports: dict[int, InstallationReport]) -> None:
+    """An installation must not end before its entries, which would take them out of the series."""
+    for address, report in reports.items():
+        start, end = served.source.get_series(address).get_entry_range()
+        for second, _ in (
+            await served.entries.read_latest([report.sensor.sensor_id], end)
+        ).values():
+            if second >= start:
+                reports[address] = replace(report, stored_end=second + 1)
 
 
 def _report_installations(
