@@ -5,6 +5,7 @@ load has to regroup all of it. The TOA5 files are one for each logger and `--yea
 """
 
 import argparse
+import multiprocessing
 import os
 import re
 import subprocess
@@ -104,13 +105,17 @@ def write_toa5(directory: Path, options: argparse.Namespace) -> list[Path]:
         for first in range(0, options.instruments, LOGGER_CHANNELS)
         for year in range(0, options.years, options.years_per_file)
     ]
-    with ProcessPoolExecutor(4) as executor:
+    with ProcessPoolExecutor(4, multiprocessing.get_context("spawn")) as executor:
         write_file = partial(write_logger_file, directory, options)
         return list(executor.map(write_file, *zip(*jobs, strict=True)))
 
 
 def measure_size(directory: Path) -> int:
     return int(subprocess.run(["du", "-sb", directory], capture_output=True).stdout.split()[0])
+
+
+def read_live_age(client) -> int:
+    return max(link.age or 0 for link in client.get_links() if link.health)
 
 
 def time_load(name: str, cluster, paths: list[Path]) -> None:
@@ -121,7 +126,7 @@ def time_load(name: str, cluster, paths: list[Path]) -> None:
     def watch_cluster() -> None:
         with cluster.create_client() as client:
             while not is_finished.wait(0.5):
-                ages.append(max(link.age or 0 for link in client.get_links() if link.health))
+                ages.append(read_live_age(client))
                 node_bytes.append(max(node.memory_info().rss for node in nodes))
                 # The peak that `wait4` reports includes this process at the time of the fork.
                 status = Path(f"/proc/{process.pid}/status").read_text()
@@ -174,12 +179,11 @@ def main() -> None:
     parser.add_argument("--years-per-file", type=int, default=15)
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--warm-up", type=int, default=120, help="seconds of collection first")
     parser.add_argument("--repeat", action="store_true", help="also time a second, idle load")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
-        paths = (write_parquet if options.format == "parquet" else write_toa5)(directory, options)
-        print(f"{len(paths)} files, {sum(path.stat().st_size for path in paths) / 1e6:.0f} MB")
         run_command("generate", directory / "live", "--seconds", 3600)
         sensors = read_inventory(directory / "live/sensors.csv") + [
             SensorInfo(
@@ -196,10 +200,21 @@ def main() -> None:
             directory / "cluster", sensors, node_count=options.nodes, replica_count=options.nodes
         ) as cluster:
             cluster.start_field(directory / "live/scenario.toml", directory / "run", "--start-now")
+            started_at = time.monotonic()
+            paths = (write_parquet if options.format == "parquet" else write_toa5)(
+                directory, options
+            )
+            print(f"{len(paths)} files, {sum(path.stat().st_size for path in paths) / 1e6:.0f} MB")
+            time.sleep(max(started_at + options.warm_up - time.monotonic(), 0))
             with cluster.create_client() as client:
                 wait_until(
                     lambda: client.get_latest(link=sensors[0].link)["value"].drop_null(), 600
                 )
+                ages = []
+                for _ in range(60):
+                    time.sleep(1)
+                    ages.append(read_live_age(client))
+            print(f"oldest live reading in the minute before the load: {max(ages)} s")
             size = measure_size(cluster.directory)
             time_load("load", cluster, paths)
             size = (measure_size(cluster.directory) - size) / options.nodes

@@ -567,7 +567,7 @@ def test_regular_files_are_read_like_irregular_ones(tmp_path_factory, preamble, 
         except InvalidInputError as error:
             return str(error)
         cells = [column.cells.to_pylist() for table in tables for column in table.columns]
-        return cells, [(table.line_numbers.tolist(), table.info.notes) for table in tables]
+        return cells, [(table.line_numbers.tolist(), table.notes) for table in tables]
 
     # A last line of one space makes the file irregular, and changes nothing else.
     assert read_cells("") == read_cells(" ")

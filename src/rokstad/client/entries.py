@@ -5,6 +5,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import cycle
 from typing import Any, TypeVar
 
 import httpx
@@ -23,7 +24,7 @@ from rokstad.series.entries import MAX_LISTED_CONFLICTS, StagedPart
 
 _Body = TypeVar("_Body")
 
-_CONCURRENT_BATCHES = 4
+_CONCURRENT_BATCHES = 6
 # A commit compares a whole load with the stored readings. Probes detect a silent node sooner.
 _TIMEOUT_SECONDS = 900.0
 _COLUMN_NAMES = ("sensor_id", "timestamp", "value")
@@ -57,7 +58,7 @@ class EntryMethods:
         reading = {"sensor_id": parameters["sensor"][0], "timestamp": parameters["start"]}
         body = {"readings": [reading | {"value": number}], "dry_run": dry_run}
         body |= {"correct": correct, "reason": reason}
-        return self._exchange("POST", "/api/v1/entries", WriteResult, json=body)
+        return _exchange(self._nodes, "POST", "/api/v1/entries", WriteResult, json=body)
 
     def load_readings(
         self,
@@ -104,7 +105,7 @@ class EntryMethods:
             return WriteResult()
         parts = [(link, " ".join(each)) for link, each in keys.items()]
         body = {"parts": parts, "correct": correct, "reason": reason, "source": source}
-        return self._exchange("POST", "/api/v1/loads", WriteResult, json=body)
+        return _exchange(self._nodes, "POST", "/api/v1/loads", WriteResult, json=body)
 
     def compare_series(self, series: Iterable[SensorReadings]) -> WriteResult:
         """Return how the argument of `load_series` compares with the stored readings."""
@@ -120,49 +121,58 @@ class EntryMethods:
     def get_loads(self, *, sensor: Names = None, limit: int = 1000) -> list[views.LoadView]:
         """Return the newest loads, manual entries, corrections and withdrawals."""
         parameters = build_parameters({"sensor": sensor}) | {"limit": limit}
-        return self._exchange("GET", "/api/v1/loads", views.LoadList, params=parameters).loads
+        return _exchange(
+            self._nodes, "GET", "/api/v1/loads", views.LoadList, params=parameters
+        ).loads
 
     def withdraw_load(self, load_id: str, *, reason: str) -> WriteResult:
         """Take the readings of a load out of the series."""
         body = {"load_id": load_id, "reason": reason}
-        return self._exchange("POST", "/api/v1/loads/withdrawals", WriteResult, json=body)
+        return _exchange(self._nodes, "POST", "/api/v1/loads/withdrawals", WriteResult, json=body)
 
     def get_entries(
         self, sensor: str, *, start: Time = None, end: Time = None, limit: int = 1000
     ) -> list[views.EntryView]:
         """Return a sensor's newest entered values, also the corrected and withdrawn ones."""
         parameters = build_parameters({"sensor": sensor}, start, end) | {"limit": limit}
-        return self._exchange("GET", "/api/v1/entries", views.EntryList, params=parameters).entries
+        return _exchange(
+            self._nodes, "GET", "/api/v1/entries", views.EntryList, params=parameters
+        ).entries
 
     def withdraw_entries(self, sensor: str, *, start: Time, end: Time, reason: str) -> WriteResult:
         """Take a sensor's entered readings in `[start, end)` out of its series."""
         body = build_parameters({"sensor": sensor}, start, end)
         body |= {"sensor": body["sensor"][0], "reason": reason}
-        return self._exchange("POST", "/api/v1/entries/withdrawals", WriteResult, json=body)
+        return _exchange(self._nodes, "POST", "/api/v1/entries/withdrawals", WriteResult, json=body)
 
     def _send_batches(
         self, series: Iterable[SensorReadings], body_type: type[_Body], *, dry_run: bool
     ) -> Iterator[_Body]:
-        def send_batch(batch: list[SensorReadings]) -> _Body:
+        def send_batch(nodes: NodePool, batch: list[SensorReadings]) -> _Body:
             arguments = {"params": {"dry_run": dry_run}, "content": views.encode_batch(batch)}
-            return self._exchange("POST", views.BATCH_PATH, body_type, **arguments)
+            return _exchange(nodes, "POST", views.BATCH_PATH, body_type, **arguments)
 
+        # The node that receives a batch encodes it, so they take turns.
+        pools = cycle(map(self._nodes.create_sibling, range(_CONCURRENT_BATCHES)))
         pending = deque[Future[_Body]]()
         with ThreadPoolExecutor(_CONCURRENT_BATCHES) as executor:
             for batch in _cut_batches(series):
                 if len(pending) == _CONCURRENT_BATCHES:
                     yield pending.popleft().result()
-                pending.append(executor.submit(send_batch, batch))
+                pending.append(executor.submit(send_batch, next(pools), batch))
             yield from (future.result() for future in pending)
 
-    def _exchange(self, method: str, path: str, body_type: type[_Body], **arguments: Any) -> _Body:
-        def parse_response(response: httpx.Response) -> Iterator[_Body]:
-            yield msgspec.json.decode(response.read(), type=body_type)
 
-        [body] = self._nodes.iterate_response(
-            method, path, parse_response, timeout_seconds=_TIMEOUT_SECONDS, **arguments
-        )
-        return body
+def _exchange(
+    nodes: NodePool, method: str, path: str, body_type: type[_Body], **arguments: Any
+) -> _Body:
+    def parse_response(response: httpx.Response) -> Iterator[_Body]:
+        yield msgspec.json.decode(response.read(), type=body_type)
+
+    [body] = nodes.iterate_response(
+        method, path, parse_response, timeout_seconds=_TIMEOUT_SECONDS, **arguments
+    )
+    return body
 
 
 def _cut_batches(series: Iterable[SensorReadings]) -> Iterator[list[SensorReadings]]:

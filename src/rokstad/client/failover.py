@@ -1,6 +1,7 @@
 """HTTP requests to whichever node answers."""
 
 import contextlib
+import copy
 import io
 import random
 import re
@@ -55,6 +56,12 @@ class NodePool:
 
     def close(self) -> None:
         self._http.close()
+
+    def create_sibling(self, offset: int) -> "NodePool":
+        """Return a pool that shares these connections, and begins `offset` nodes further on."""
+        sibling = copy.copy(self)
+        sibling._index = (self._index + offset) % len(self._urls)
+        return sibling
 
     def iterate_response(
         self,

@@ -23,7 +23,7 @@ from rokstad.importer.error_bounds import propose_error_bound
 from rokstad.importer.grid import MAX_CELLS, infer_interval_seconds, plan_grid
 from rokstad.importer.options import ImportOptions
 from rokstad.importer.recordings import Recordings, read_recordings
-from rokstad.importer.samples import RowGroup, SampleStore, Series
+from rokstad.importer.samples import ParsedRows, SampleStore, Series
 from rokstad.importer.table import format_names
 from rokstad.importer.time_column import format_time
 from rokstad.protocol.inventory import SensorInfo, validate_sensor
@@ -51,19 +51,13 @@ class _RowStore(SampleStore):
         self.row_times: dict[Series, list[IntArray]] = defaultdict(list)
         self._cell_count = 0
 
-    def add_rows(
-        self,
-        times: IntArray,
-        line_numbers: IntArray,
-        columns: Sequence[FloatArray],
-        groups: Sequence[RowGroup],
-    ) -> None:
-        super().add_rows(times, line_numbers, columns, groups)
+    def add_rows(self, rows: ParsedRows) -> None:
+        super().add_rows(rows)
         start = 0
-        for row_count, (series, *_) in groups:
-            self.row_times[series].append(times[start : start + row_count])
+        for row_count, (series, *_) in rows.groups:
+            self.row_times[series].append(rows.times[start : start + row_count])
             start += row_count
-        self._cell_count += len(times) * len(columns)
+        self._cell_count += len(rows.times) * len(rows.columns)
         if self._cell_count > MAX_CELLS:
             raise InvalidInputError(
                 f"{series.table.path}: an import holds at most {MAX_CELLS:,} cells, "

@@ -1,6 +1,5 @@
 """Files as the readings of sensors, which `import` and `load` share."""
 
-import os
 import re
 import threading
 from collections import Counter, defaultdict
@@ -26,8 +25,8 @@ from rokstad.importer.time_column import convert_time, format_time
 from rokstad.importer.zones import parse_timezone
 from rokstad.protocol.link import MICROSECONDS
 
-# Each thread holds a chunk. More would wait for the interpreter's lock.
-THREAD_COUNT = min(os.cpu_count() or 1, 4)
+# Each has up to three chunks in memory. More would wait for the interpreter's lock.
+_CONCURRENT_FILES = 3
 
 
 @dataclass(frozen=True)
@@ -109,7 +108,7 @@ def read_recordings(
 
         return _parse_file(paths[index], options, store, report_bytes)
 
-    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+    with ThreadPoolExecutor(_CONCURRENT_FILES) as executor:
         try:
             tables = list(chain.from_iterable(executor.map(parse_file, range(len(paths)))))
         finally:
@@ -144,10 +143,20 @@ def _parse_file(
                 yield chunk
 
     parsers: dict[int, TableParser] = {}
-    for chunk in iterate_chunks(report_bytes):
-        if chunk.info.index not in parsers:
-            parsers[chunk.info.index] = TableParser(chunk.info, options, store)
-        parsers[chunk.info.index].parse_chunk(chunk, iterate_later_chunks(chunk))
+    chunks = iterate_chunks(report_bytes)
+    # Reading the next chunk and storing the previous one overlap the parsing of this one.
+    with ThreadPoolExecutor(2) as executor:
+        reading, storing = executor.submit(next, chunks, None), None
+        while chunk := reading.result():
+            reading = executor.submit(next, chunks, None)
+            if chunk.info.index not in parsers:
+                parsers[chunk.info.index] = TableParser(chunk.info, options)
+            rows = parsers[chunk.info.index].parse_chunk(chunk, iterate_later_chunks(chunk))
+            if storing:
+                storing.result()
+            storing = rows and executor.submit(store.add_rows, rows)
+        if storing:
+            storing.result()
     return [(parser.info, parser.list_series()) for _, parser in sorted(parsers.items())]
 
 

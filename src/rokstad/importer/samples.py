@@ -4,7 +4,7 @@ import os
 import tempfile
 import threading
 from array import array
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import NamedTuple, Self
@@ -44,8 +44,13 @@ class Series:
         return self.table.describe_line(self.line_number)
 
 
-# A number of consecutive rows, and the series of each column in them.
-RowGroup = tuple[int, list[Series]]
+class ParsedRows(NamedTuple):
+    """Rows in `groups`, each with its row count and the series of each column. NaN is no sample."""
+
+    times: IntArray
+    line_numbers: IntArray
+    columns: Sequence[FloatArray]
+    groups: Sequence[tuple[int, list[Series]]]
 
 
 class Samples(NamedTuple):
@@ -76,31 +81,25 @@ class SampleStore:
     def __exit__(self, *exception_info: object) -> None:
         self._file.close()
 
-    def add_rows(
-        self,
-        times: IntArray,
-        line_numbers: IntArray,
-        columns: Sequence[FloatArray],
-        groups: Sequence[RowGroup],
-    ) -> None:
-        """Add rows that are ordered by their `groups`. A NaN in `columns` is no sample."""
+    def add_rows(self, rows: ParsedRows) -> None:
+        """Add the samples of a chunk to their series."""
+        times, line_numbers, columns, groups = rows
         ends = np.cumsum([row_count for row_count, _ in groups], dtype=np.int64)
         is_reversed = times[1:] < times[:-1]
         is_reversed[ends[:-1] - 1] = False
-        order: IntArray | slice = slice(None)
         if is_reversed.any():
             order = np.lexsort([times, np.arange(len(ends)).repeat(np.diff(ends, prepend=0))])
-        for index, column in enumerate(columns):
-            values = column[order]
-            is_present = ~np.isnan(values)
-            present_times = times[order][is_present]
-            records = np.empty((len(present_times), 3), np.int64)
-            records[:, 0] = np.diff(present_times, prepend=0)
-            records[:, 1] = np.diff(line_numbers[order][is_present], prepend=0)
-            records[:, 2] = values[is_present].view(np.int64)
-            present_ends = ends - np.flatnonzero(~is_present).searchsorted(ends)
+            times, line_numbers = times[order], line_numbers[order]
+            columns = [values[order] for values in columns]
+        for index, values in enumerate(columns):
+            is_missing = np.isnan(values)
+            present = np.flatnonzero(~is_missing) if is_missing.any() else slice(None)
+            present_ends = ends - np.flatnonzero(is_missing).searchsorted(ends)
             series = [group_series[index] for _, group_series in groups]
-            self._write_blocks(records, series, present_ends.tolist())
+            samples = times[present], line_numbers[present], values[present]
+            self._write_blocks(
+                *samples, zip(series, pairwise([0, *present_ends.tolist()]), strict=True)
+            )
 
     def iterate_samples(
         self, parts: Sequence[Series], *, start: int = 0, interval: int = 1
@@ -131,11 +130,21 @@ class SampleStore:
             yield samples.select_rows(slice(end))
             rest, first_index, sample_count = samples.select_rows(slice(end, None)), end_index, 0
 
-    def _write_blocks(self, records: IntArray, series: list[Series], ends: list[int]) -> None:
+    def _write_blocks(
+        self,
+        times: IntArray,
+        line_numbers: IntArray,
+        values: FloatArray,
+        ranges: Iterable[tuple[Series, tuple[int, int]]],
+    ) -> None:
         """A record has the steps of the time and of the line number, and the bits of the value."""
+        records = np.zeros((len(times), 3), np.int64)
+        np.subtract(times[1:], times[:-1], out=records[1:, 0])
+        np.subtract(line_numbers[1:], line_numbers[:-1], out=records[1:, 1])
+        records[:, 2] = values.view(np.int64)
         blocks = [
             (part, first, min(first + _BLOCK_SAMPLES, end))
-            for part, (start, end) in zip(series, pairwise([0, *ends]), strict=True)
+            for part, (start, end) in ranges
             for first in range(start, end, _BLOCK_SAMPLES)
         ]
         contents = [_CODEC.compress(records[first:end], asbytes=True) for _, first, end in blocks]
@@ -150,9 +159,10 @@ class SampleStore:
                 f"cannot write a temporary file in {tempfile.gettempdir()}: {error}; "
                 "set TMPDIR to a directory with 10 free bytes for each value"
             ) from error
-        starts = records[:, :2].cumsum(axis=0)[[first for _, first, _ in blocks]].tolist()
-        for (part, first, end), content, start in zip(blocks, contents, starts, strict=True):
-            part.blocks.extend((*start, end - first, offset, len(content)))
+        for (part, first, end), content in zip(blocks, contents, strict=True):
+            part.blocks.extend(
+                (times[first], line_numbers[first], end - first, offset, len(content))
+            )
             offset += len(content)
 
     def _read_blocks(self, parts: Sequence[Series], blocks: list[tuple[int, ...]]) -> Samples:

@@ -32,7 +32,7 @@ from rokstad.importer.numbers import (
     parse_values,
 )
 from rokstad.importer.options import ImportOptions
-from rokstad.importer.samples import RowGroup, SampleStore, Series
+from rokstad.importer.samples import ParsedRows, Series
 from rokstad.importer.stated_zones import assign_zone_role
 from rokstad.importer.table import Column, Logger, Table, TableInfo, format_names
 from rokstad.importer.time_column import TimeColumn, parse_time_column
@@ -57,13 +57,13 @@ class _ReadingsColumn:
 
 
 class TableParser:
-    """Adds the chunks of one table to a store.
+    """Turns the chunks of one table into the samples of series.
 
     The first chunk decides the roles and notations. A later one that contradicts them is refused.
     """
 
-    def __init__(self, info: TableInfo, options: ImportOptions, store: SampleStore) -> None:
-        self.info, self._options, self._store = info, options, store
+    def __init__(self, info: TableInfo, options: ImportOptions) -> None:
+        self.info, self._options = info, options
         self._roles: dict[int, Role] = {}
         self._value_index: int | None = None
         self._description = ""
@@ -78,10 +78,12 @@ class TableParser:
         self._series: dict[tuple[str, Logger, str, int], Series] = {}
         self._series_by_group: dict[Hashable, list[Series]] = {}
 
-    def parse_chunk(self, table: Table, later_chunks: Iterable[Table]) -> None:
-        """Add the samples of `table`. `later_chunks` are read only if its dates are ambiguous."""
+    def parse_chunk(self, table: Table, later_chunks: Iterable[Table]) -> ParsedRows | None:
+        """Return the rows of `table`. `later_chunks` are read only if its dates are ambiguous."""
+        self.info.notes[:0] = table.notes
         if not len(table.line_numbers):
-            return self.info.add_note("skipped a table that has no data rows")
+            self.info.add_note("skipped a table that has no data rows")
+            return None
         table, options = table.prepend_rows(self._unresolved_rows), self._options
         mapping, value_column = self._assign_named_roles(table)
         time_column, valid_rows = None, np.arange(len(table.line_numbers))
@@ -105,7 +107,7 @@ class TableParser:
                 mapping, values, groups, time_column.candidates[:, 0], options
             )
             mapping.validate_roles()
-        return self._store_groups(mapping, groups, sensor_ids, time_column, values)
+        return self._order_rows(mapping, groups, sensor_ids, time_column, values)
 
     def list_series(self) -> list[Series]:
         """Return the series after the last chunk, which completes their ids and sentinels."""
@@ -220,21 +222,20 @@ class TableParser:
             parsed[column] = values
         return parsed
 
-    def _store_groups(
+    def _order_rows(
         self,
         mapping: ColumnMapping,
         groups: _Groups,
         sensor_ids: dict[str, str],
         time_column: TimeColumn,
         values: dict[Column, FloatArray],
-    ) -> None:
+    ) -> ParsedRows | None:
         table, unit_column = mapping.table, mapping.get_column(Role.UNIT)
         indices = tuple(i for i, column in enumerate(table.columns) if column in values)
         times, later_times = time_column.candidates.T
         if has_repeated_hour := bool((times != later_times).any()):
             times = times.copy()
-        unresolved, group_rows = [], []
-        row_groups: list[RowGroup] = []
+        unresolved, group_rows, row_groups = [], [], []
         for key, rows in groups.items():
             if has_repeated_hour:
                 if not table.is_last and (row_count := time_column.count_unresolved_rows(rows)):
@@ -257,13 +258,14 @@ class TableParser:
                     ]
                 group_rows.append(unit_rows)
                 row_groups.append((len(unit_rows), self._series_by_group[identity]))
-        if row_groups and values:
-            rows = np.concatenate(group_rows)
-            columns = [each[rows] for each in values.values()]
-            self._store.add_rows(times[rows], table.line_numbers[rows], columns, row_groups)
         self._unresolved_rows = None
         if unresolved:
             self._unresolved_rows = table.select_rows(np.sort(np.concatenate(unresolved)))
+        if not (row_groups and values):
+            return None
+        rows = np.concatenate(group_rows)
+        columns = [each[rows] for each in values.values()]
+        return ParsedRows(times[rows], table.line_numbers[rows], columns, row_groups)
 
 
 def _unescape_ids(table: Table, column: Column | None) -> dict[str, str]:

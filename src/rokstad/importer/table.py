@@ -125,13 +125,15 @@ class TableInfo:
 class Table:
     """A chunk. `line_numbers` has each row's line, or its number in a Parquet file.
 
-    `comments` has the lines of text around the rows so far.
+    `comments` has the lines of text around the rows so far. The last chunk has the `notes` on
+    all lines that were skipped.
     """
 
     info: TableInfo
     columns: list[Column]
     line_numbers: IntArray
     comments: Sequence[str] = ()
+    notes: Sequence[str] = ()
     is_last: bool = True
 
     def select_rows(self, rows: IntArray) -> "Table":

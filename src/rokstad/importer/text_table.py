@@ -168,13 +168,13 @@ class _TableBuilder:
         self.row_count -= row_count
         if self._shortest_row or not is_last:
             self._validate_short_rows(columns)
-        if is_last:
-            self._info.notes[:0] = [
-                f"{note} on line {format_names(lines, self._note_counts[note])}"
-                for note, lines in self._noted_lines.items()
-            ]
+        notes = [
+            f"{note} on line {format_names(lines, self._note_counts[note])}"
+            for note, lines in self._noted_lines.items()
+            if is_last
+        ]
         comments = [*self.header.zone_lines, *join_labels(self._comments)]
-        return Table(self._info, columns, line_numbers[:row_count], comments, is_last)
+        return Table(self._info, columns, line_numbers[:row_count], comments, notes, is_last)
 
     def _validate_short_rows(self, columns: list[Column]) -> None:
         widths = range(len(columns), self._numeric_width, -1)
