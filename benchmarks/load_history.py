@@ -12,7 +12,7 @@ import subprocess
 import tempfile
 import threading
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -157,17 +157,20 @@ def time_load(name: str, cluster, paths: list[Path]) -> None:
 
 
 def check_values(cluster, options: argparse.Namespace) -> None:
-    years, started_at, count = range(options.years), time.perf_counter(), 0
-    with cluster.create_client() as client:
-        for index in range(options.instruments):
-            table = client.read_readings(sensor=name_instrument(index))
-            expected = generate_series(options.seed, index, years)
-            is_present = ~np.isnan(expected)
-            seconds = table["timestamp"].cast(pa.timestamp("s", "UTC")).cast(pa.int64())
-            np.testing.assert_array_equal(seconds, list_seconds(years)[is_present])
-            np.testing.assert_array_equal(table["value"], expected[is_present])
-            assert pc.all(pc.equal(table["state"], "ok")).as_py()
-            count += table.num_rows
+    years, started_at = range(options.years), time.perf_counter()
+
+    def check_instrument(index: int) -> int:
+        table = client.read_readings(sensor=name_instrument(index))
+        expected = generate_series(options.seed, index, years)
+        is_present = ~np.isnan(expected)
+        seconds = table["timestamp"].cast(pa.timestamp("s", "UTC")).cast(pa.int64())
+        assert np.array_equal(seconds, list_seconds(years)[is_present])
+        assert np.array_equal(table["value"], expected[is_present])
+        assert pc.all(pc.equal(table["state"], "ok")).as_py()
+        return table.num_rows
+
+    with cluster.create_client() as client, ThreadPoolExecutor(3) as executor:
+        count = sum(executor.map(check_instrument, range(options.instruments)))
     print(f"read back {count:,} exact values in {time.perf_counter() - started_at:.0f} s")
 
 

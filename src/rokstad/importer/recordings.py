@@ -26,7 +26,7 @@ from rokstad.importer.zones import parse_timezone
 from rokstad.protocol.link import MICROSECONDS
 
 # Each has up to three chunks in memory. More would wait for the interpreter's lock.
-_CONCURRENT_FILES = 3
+_CONCURRENT_FILES = 4
 
 
 @dataclass(frozen=True)

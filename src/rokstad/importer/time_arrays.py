@@ -104,6 +104,8 @@ def parse_second_fractions(cells: pa.ChunkedArray, ticks_per_second: int) -> Int
 
 def convert_local_times(times: IntArray, zone: tzinfo) -> IntArray:
     """Return [rows, 2]: the UTC time of each of the local `times` with fold 0 and with fold 1."""
+    if (fixed_offset := zone.utcoffset(None)) is not None:
+        return np.broadcast_to((times - fixed_offset // _MICROSECOND)[:, None], (len(times), 2))
 
     def get_offset(time: int, fold: int) -> int:
         local_time = (_NAIVE_EPOCH + time * _MICROSECOND).replace(fold=fold)
