@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from rokstad.errors import InvalidInputError
-from rokstad.importer import samples, table, text_blocks
+from rokstad.importer import parquet_table, samples, table, text_blocks
 from rokstad.importer.options import ConflictPolicy, ImportOptions
 from rokstad.importer.recordings import read_recordings
 
@@ -202,3 +202,14 @@ def test_an_old_serial_date_needs_a_column_named_as_a_date(tmp_path):
     path.write_text("Time,a\n20162,1.5\n")
     with pytest.raises(InvalidInputError, match="years 1900 to 2099"):
         read_file(path, first_year=1900)
+
+
+def test_a_wide_parquet_file_is_read_some_columns_at_a_time(tmp_path, monkeypatch):
+    random, path = np.random.default_rng(3), tmp_path / "input.parquet"
+    columns = {f"P.{index}": random.normal(size=50) for index in range(9)}
+    columns |= {"time": 1.7e9 + 60 * np.arange(50), "count": random.integers(0, 9000, 50)}
+    pq.write_table(pa.table(columns | {"station": ["Crest", "Toe"] * 25}), path)
+    expected = read_file(path)[1]
+    monkeypatch.setattr(parquet_table, "MAX_FLOAT_COLUMNS", 4)
+    assert len(expected) == 20
+    assert read_file(path)[1] == expected

@@ -133,7 +133,7 @@ def _parse_file(
 
     def iterate_chunks(report: Callable[[int], None]) -> Iterator[Table]:
         if path.suffix.lower() in (".parquet", ".parq", ".pq"):
-            return iterate_parquet_chunks(path, report)
+            return iterate_parquet_chunks(path, options, report)
         return iterate_text_chunks(path, options, report)
 
     def iterate_later_chunks(current: Table) -> Iterator[Table]:
