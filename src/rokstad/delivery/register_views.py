@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import datetime
+from typing import TYPE_CHECKING
 
 from rokstad.configuration.model import Configuration
 from rokstad.delivery.annotations import Annotation, AnnotationType
@@ -10,8 +11,11 @@ from rokstad.delivery.times import convert_optional_second, convert_to_datetime
 from rokstad.protocol.inventory import Change, ChangeAction, SensorInfo
 from rokstad.protocol.seconds import MAX_SECOND
 from rokstad.series.branch_inclusions import format_branch
-from rokstad.series.corrections import InstallationReport
 from rokstad.series.register import needs_seal
+
+if TYPE_CHECKING:
+    # Clients need only the views, and this would import the predictor and SciPy.
+    from rokstad.series.corrections import InstallationReport
 
 # The changes with which an installation can begin.
 _INITIAL_ACTIONS = ("added", "replaced", "moved", "reconfigured")
@@ -137,7 +141,7 @@ def build_installation_list(sensors: Iterable[SensorInfo]) -> InstallationList:
     return InstallationList(list(map(_build_installation_view, sensors)))
 
 
-def build_excluded_list(reports: Iterable[InstallationReport]) -> ExcludedList:
+def build_excluded_list(reports: "Iterable[InstallationReport]") -> ExcludedList:
     """Return a view of each excluded range."""
     views = []
     for report in reports:
@@ -160,7 +164,7 @@ def build_excluded_list(reports: Iterable[InstallationReport]) -> ExcludedList:
 
 
 def build_inclusion_result(
-    configuration: Configuration, reports: Iterable[InstallationReport]
+    configuration: Configuration, reports: "Iterable[InstallationReport]"
 ) -> InclusionResult:
     """Return the newest revision in `configuration` of the installations of `reports`."""
     sensors = (configuration.links[each.sensor.link][each.sensor.address] for each in reports)
