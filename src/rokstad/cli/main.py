@@ -94,8 +94,6 @@ def __getattr__(name: str) -> typer.Typer:
 
 def main() -> None:
     """Run the command. Exit with status 2 on invalid input and 1 on any other expected failure."""
-    # No command uses pandas. Where it is installed, Arrow would import it, which takes 0.4 s.
-    sys.modules.setdefault("pandas", None)  # type: ignore[arg-type]
     try:
         app = create_app("".join(sys.argv[1:2]))
         add_argument_validation(app)
