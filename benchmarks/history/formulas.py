@@ -29,8 +29,8 @@ _GAUGE_COUNT = 2500
 _FORMULAS = {
     "linear": ('G * ("{r}" - R0)', lambda r, t, b, g: g * (r - 12)),
     "polynomial": (
-        '1e-4 * "{r}" ^ 2 + G * ("{r}" - R0)',
-        lambda r, t, b, g: 1e-4 * r**2 + g * (r - 12),
+        '3e-7 * "{r}" ^ 2 + G * ("{r}" - R0)',
+        lambda r, t, b, g: 3e-7 * r**2 + g * (r - 12),
     ),
     "compensated": (
         'G * ("{r}" - R0) + 0.04 * ("{t}" - 5) - 0.1 * "{b}"',
@@ -74,7 +74,10 @@ class FormulaQueries(Queries):
             bounds = max(first, period[0]), min(first + step, period[1])
             values = self.compute_values(item["sensor_id"], *bounds)
             actual = [item[name] for name in ("min", "mean", "max")]
-            np.testing.assert_allclose(actual, [values.min(), values.mean(), values.max()], 0, 1e-8)
+            np.testing.assert_allclose(actual[::2], [values.min(), values.max()], 0, 1e-8)
+            # A hundredth of the error bound.
+            tolerance = 8e-5 if item["sensor_id"].startswith("polynomial") else 1e-8
+            np.testing.assert_allclose(actual[1], values.mean(), 0, tolerance)
 
     def time_query(self, name, period, step, count, interface="client", **selectors) -> None:
         sensor_count = 1 if isinstance(selectors.get("sensor"), str) else _GAUGE_COUNT
@@ -120,7 +123,9 @@ class FormulaQueries(Queries):
                 count = 21 if days == 1 or prefix in ("", "linear ") else 3
                 for interface in ("client", "HTTP"):
                     label = f"{prefix or 'raw '}sensor, {name} as 1,000 points"
-                    self.time_query(label, period, step, count, interface, sensor=f"{prefix}deep/0002")
+                    self.time_query(
+                        label, period, step, count, interface, sensor=f"{prefix}deep/0002"
+                    )
 
     def measure_rows(self) -> None:
         for name, days in ("a day", 1), ("a month", 30):

@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from rokstad.formulas.evaluation import compute_values, evaluate_program
 from rokstad.formulas.expression import UNARY_FUNCTIONS, parse_expression
+from rokstad.formulas.summaries import MEAN_TOLERANCE, summarize_values
 
 _NUMPY_NAMES = {"ln": "log", "asin": "arcsin", "acos": "arccos", "atan": "arctan"}
 _BINARY = {
@@ -85,6 +86,35 @@ def test_true_value_is_within_the_bound(formula, bound, seed):
         with np.errstate(all="ignore"):
             expected = evaluate_exactly(dict(zip(sensor_ids, samples, strict=True)))
             assert not (np.abs(expected - values) > errors).any()
+
+
+@settings(max_examples=1500)
+@given(_formulas, st.integers(0, 1000))
+def test_summary_encloses_the_statistics_of_the_values(formula, seed):
+    program, constants, sensor_ids = parse_expression(formula[0])
+    generator, shape = np.random.default_rng(seed), (len(sensor_ids), 200, 1)
+    spreads = 10.0 ** generator.integers(-4, 1, shape[1:]) * generator.integers(0, 3, shape)
+    readings = 2 * generator.normal(size=shape) + spreads * generator.random((*shape[:2], 9)) ** 3
+    bounds = [0.01] * len(readings)
+    statistics = [
+        (each.min(1), each.mean(1).clip(each.min(1), each.max(1)), each.max(1)) for each in readings
+    ]
+    summary = summarize_values(program, constants, statistics, bounds)
+
+    results = evaluate_program(program, constants, list(readings), bounds)
+    values, errors = (each[summary.is_known] for each in results)
+    lowest, minimum, mean, maximum, highest = (each[summary.is_known] for each in summary[1:])
+    rounding = 1e-9 * (1 + np.abs(values).max(1))
+    assert (np.diff([lowest, values.min(1), minimum], axis=0) >= -rounding).all()
+    assert (np.diff([maximum, values.max(1), highest], axis=0) >= -rounding).all()
+    assert (np.abs(mean - values.mean(1)) <= 1.1 * MEAN_TOLERANCE * errors.max(1) + rounding).all()
+
+
+@pytest.mark.parametrize("name", UNARY_FUNCTIONS)
+def test_narrow_range_has_a_summary(name):
+    program, constants, _ = parse_expression(f'{name}("a") * "b" ^ 2.5 / max("a", "b")')
+    statistics = [tuple(np.array([[0], [1e-5], [3e-5]]) + offset) for offset in (0.3, 0.9)]
+    assert summarize_values(program, constants, statistics, [0.01] * 2).is_known.all()
 
 
 @pytest.mark.parametrize(

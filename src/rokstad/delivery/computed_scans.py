@@ -1,33 +1,26 @@
-"""The reads from which computed rows follow, and their evaluation. No I/O.
-
-A `Scan` evaluates every row. A `TierRead` maps the aggregates of an affine formula's input, which
-the tiers of the archive provide without a scan.
-"""
+"""Scans, which read the inputs of computed sensors and evaluate every row. No I/O."""
 
 import heapq
-from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate, pairwise
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
 
-from rokstad.arrays import FloatArray, IntArray
+from rokstad.arrays import IntArray
 from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.computed_rows import aggregate_rows
 from rokstad.delivery.computed_spans import ComputedSpan
-from rokstad.delivery.grids import Grid, find_indices
-from rokstad.delivery.intervals import Intervals, decode_intervals
+from rokstad.delivery.grids import Grid
+from rokstad.delivery.intervals import Intervals
 from rokstad.delivery.messages import ReadRequest
 from rokstad.delivery.sparse_rows import (
     SparseIntervals,
     concatenate_intervals,
     decode_rows,
-    decode_sparse_intervals,
     merge_repeated_rows,
 )
-from rokstad.formulas.evaluation import compute_values, is_affine
-from rokstad.formulas.expression import Program
 from rokstad.formulas.rows import (
     Rows,
     compute_many,
@@ -35,23 +28,20 @@ from rokstad.formulas.rows import (
     concatenate_rows,
     convert_entries,
     convert_symbols,
-    repeat_constants,
 )
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.storage.columns import decode_columns
 from rokstad.storage.coverage import HOUR_SECONDS
 
-# The number of readings in one scan, which takes about 40 bytes for each.
-_SCAN_READINGS = 1 << 20
+# The number of readings in one scan. A node maps an array of 4 MiB anew each time, page by page.
+_SCAN_READINGS = 500_000
 # The number of inputs that are read hour by hour, as the archive stores them.
 _GROUP_INPUT_COUNT = 64
 # The work of an input's span, in readings.
 _SPAN_OVERHEAD_READINGS = 1000
 # Spans with fewer rows than this on average are evaluated together.
 _MAX_BATCHED_ROWS = 2000
-# The number of intervals in one read of the tiers.
-_TIER_READ_INTERVALS = 100_000
 
 # The index of a span in a page, and a part of that span.
 Task = tuple[int, ComputedSpan]
@@ -82,14 +72,7 @@ class Scan:
             for each, keys in zip(span.piece.inputs, task_keys, strict=True)
             for key in keys
         }
-        requests: dict[tuple[str, bool], ReadRequest] = {}
-        for key in sorted(sensors):
-            link, _, start, end, is_entered = key
-            if (link, is_entered) not in requests:
-                revision = entry_revisions[link] if is_entered else None
-                requests[link, is_entered] = ReadRequest(link, [], None, entry_revision=revision)
-            requests[link, is_entered].add_span(sensors[key], start, end, flags)
-        self.requests = list(requests.values())
+        self.requests = build_requests(sensors, None, flags, entry_revisions)
         self.row_count = sum(span.count_rows() * len(span.extents) for _, span in tasks)
 
     def compute_rows(self, replies: Sequence[bytes], *, has_bounds: bool = True) -> list[Rows]:
@@ -133,44 +116,21 @@ class Scan:
         return parts
 
 
-class TierRead(NamedTuple):
-    """The `request` of the aggregates of the only inputs of `tasks`, which are on one link."""
-
-    tasks: list[Task]
-    request: ReadRequest
-
-    def map_intervals(self, reply: bytes, grid: Grid) -> tuple[IntervalPart, list[Task]]:
-        """Return the computed aggregates, and the tasks of the intervals that need a scan.
-
-        Those have an extreme that gives no value, so that only some of their readings may be valid.
-        """
-        spans = [span for _, span in self.tasks]
-        if self.request.entry_revision is None:
-            indices = [find_indices(grid, span.start, span.end) for span in spans]
-            counts: Sequence[int] = list(map(len, indices))
-            starts = grid.list_starts(np.array([each.start for each in indices]), np.array(counts))
-            bounds = [span.piece.inputs[0].sensor.error_bound for span in spans]
-            intervals = decode_intervals([reply], bounds, counts)
-        else:
-            counts, starts, intervals = decode_sparse_intervals(reply)
-        task_indices = np.repeat(np.arange(len(spans)), counts)
-        first, mean, last = _map_statistics(spans, counts, task_indices, intervals)
-        minimum, maximum = np.minimum(first, last), np.maximum(first, last)
-        mapped = Intervals(minimum, mean.clip(minimum, maximum), maximum, *intervals[3:])
-        span_indices = np.array([index for index, _ in self.tasks])[task_indices]
-        needs_scan = np.isnan(mapped.mean) & (intervals.ok_count > intervals.invalid_count)
-        if not needs_scan.any():
-            return IntervalPart(span_indices, starts, mapped), []
-        ranges: dict[int, list[Range]] = defaultdict(list)
-        for task, start in zip(task_indices[needs_scan], starts[needs_scan].tolist(), strict=True):
-            add_range(ranges[task], start, grid.get_start(grid.find_index(start) + 1))
-        tasks = [
-            (self.tasks[task][0], spans[task].clip_span(*each))
-            for task, own_ranges in ranges.items()
-            for each in own_ranges
-        ]
-        rows = np.flatnonzero(~needs_scan)
-        return IntervalPart(span_indices[rows], starts[rows], mapped.select_rows(rows)), tasks
+def build_requests(
+    sensors: Mapping[_ReadKey, SensorInfo],
+    grid: Grid | None,
+    flags: AnnotationIndex,
+    entry_revisions: Mapping[str, int],
+) -> list[ReadRequest]:
+    """Return the requests of the keys of `sensors`: for each link, one of each kind of rows."""
+    requests: dict[tuple[str, bool], ReadRequest] = {}
+    for key in sorted(sensors, key=itemgetter(2, 3, 1)):
+        link, _, start, end, is_entered = key
+        if (link, is_entered) not in requests:
+            revision = entry_revisions[link] if is_entered else None
+            requests[link, is_entered] = ReadRequest(link, [], grid, entry_revision=revision)
+        requests[link, is_entered].add_span(sensors[key], start, end, flags)
+    return list(requests.values())
 
 
 def find_flagged_ranges(
@@ -182,41 +142,6 @@ def find_flagged_ranges(
         for each in flags.find_flagged_ranges(sensor, span.start, span.end):
             add_range(ranges, *each)
     return ranges
-
-
-def plan_tier_reads(
-    tasks: Iterable[Task], grid: Grid, flags: AnnotationIndex, entry_revisions: Mapping[str, int]
-) -> tuple[list[TierRead], list[Task]]:
-    """Return the reads of the affine `tasks`, and the other tasks."""
-    reads, others = [], []
-    # The reads that can take further spans, and their numbers of intervals.
-    open_reads: dict[object, tuple[TierRead, int]] = {}
-    for index, whole in tasks:
-        if not is_affine(whole.piece.program):
-            others.append((index, whole))
-            continue
-        sensor, radio_start = whole.piece.inputs[0].sensor, whole.radio_start
-        # A request has one set of flags for an address, which other sensors may share.
-        flagged = find_flagged_ranges(flags, whole, (whole.sensor, *whole.piece.intermediates))
-        for start, end, is_entered in (
-            (whole.start, radio_start, True),
-            (radio_start, whole.end, False),
-        ):
-            if start >= end:
-                continue
-            key = sensor.link, is_entered, (flagged and tuple(flagged)) or None
-            read, interval_count = open_reads.get(key, (None, _TIER_READ_INTERVALS))
-            if read is None or interval_count >= _TIER_READ_INTERVALS:
-                revision = entry_revisions[sensor.link] if is_entered else None
-                read = TierRead([], ReadRequest(sensor.link, [], grid, entry_revision=revision))
-                reads.append(read)
-                interval_count = 0
-            read.tasks.append((index, whole.clip_span(start, end)))
-            read.request.add_span(sensor, start, end, flags)
-            for each in flagged:
-                add_range(read.request.flagged.setdefault(sensor.address, []), *each)
-            open_reads[key] = read, interval_count + len(find_indices(grid, start, end))
-    return reads, others
 
 
 def divide_tasks(tasks: Iterable[Task]) -> Iterator[list[Task]]:
@@ -317,20 +242,3 @@ def _decode_entries(request: ReadRequest, reply: bytes) -> Iterator[Rows]:
     for (address, _, _), (first, last) in zip(request.spans, offsets, strict=True):
         columns = rows.seconds[first:last], rows.values[first:last]
         yield convert_entries(request.sensors[address], *columns, request.flagged.get(address, ()))
-
-
-def _map_statistics(
-    spans: Sequence[ComputedSpan], counts: Sequence[int], task_indices: IntArray, raw: Intervals
-) -> FloatArray:
-    """Return the formulas' values at the minima, means and maxima, with shape [3, intervals]."""
-    groups: dict[Program, list[int]] = defaultdict(list)
-    for index, span in enumerate(spans):
-        groups[span.piece.program].append(index)
-    statistics = np.array(raw[:3])
-    for program, members in groups.items():
-        rows = slice(None) if len(groups) == 1 else np.isin(task_indices, members)
-        constants = repeat_constants(
-            [spans[each].piece for each in members], [counts[each] for each in members]
-        )
-        statistics[:, rows] = compute_values(program, constants, [statistics[:, rows]], [0.0])
-    return statistics

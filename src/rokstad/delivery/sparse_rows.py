@@ -115,9 +115,17 @@ def merge_repeated_rows(intervals: Intervals, is_repeated: BoolArray) -> Interva
     """Return `intervals` after adding each row that `is_repeated` to the one before it."""
     if not is_repeated.any():
         return intervals
-    for row in np.flatnonzero(is_repeated)[::-1].tolist():
-        intervals.merge_rows(row - 1, row)
-    return intervals.select_rows(np.flatnonzero(~is_repeated))
+    first_rows, counts = np.flatnonzero(~is_repeated), intervals.ok_count - intervals.invalid_count
+    minima = np.fmin.reduceat(intervals.minimum, first_rows)
+    maxima = np.fmax.reduceat(intervals.maximum, first_rows)
+    totals = np.add.reduceat(counts, first_rows)[np.cumsum(~is_repeated) - 1]
+    with np.errstate(invalid="ignore", over="ignore"):
+        # Weights instead of sums, which would overflow for huge values.
+        shares = np.where(counts, intervals.mean * (counts / totals), 0)
+        means = np.add.reduceat(shares, first_rows).clip(minima, maxima)
+    sums = (np.add.reduceat(each, first_rows) for each in intervals[3:-1])
+    time_errors = np.maximum.reduceat(intervals.time_error, first_rows)
+    return Intervals._make([minima, means, maxima, *sums, time_errors])
 
 
 def merge_installations(sensors: Sequence[SensorInfo], rows: SparseIntervals) -> SparseIntervals:

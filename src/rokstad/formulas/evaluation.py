@@ -41,7 +41,7 @@ def evaluate_program(
             for value, bound in zip(values, bounds, strict=True)
         ]
         exact = [_Enclosure(each, (each, each)) for each in constants]
-        result, (lower, upper) = _run_program(program, exact, inputs, _enclose_operation)
+        result, (lower, upper) = run_program(program, exact, inputs, _enclose_operation)
         errors = np.maximum(upper - result, result - lower) * (1 + RELATIVE_ROUNDING)
         is_valid = np.isfinite(errors)
         return np.where(is_valid, result, np.nan), np.where(is_valid, errors, np.nan)
@@ -54,10 +54,10 @@ def compute_values(
     bounds: Sequence[Operand],
 ) -> FloatArray:
     """Like `evaluate_program`, without the bounds, which take ten times as long."""
-    if _has_poles(program, constants):
+    if has_poles(program, constants):
         return evaluate_program(program, constants, values, bounds)[0]
     with np.errstate(all="ignore"):
-        result = np.asarray(_run_program(program, constants, values, _compute_operation))
+        result = np.asarray(run_program(program, constants, values, _compute_operation))
         is_infinite = np.isinf(result)
         return np.where(is_infinite, np.nan, result) if is_infinite.any() else result
 
@@ -75,10 +75,10 @@ def is_affine(program: Program) -> bool:
 
     if {step for step in program if isinstance(step, int)} != {0}:
         return False
-    return _run_program(program, [0] * program.count(CONSTANT), [1], compute_degree) == 1
+    return run_program(program, [0] * program.count(CONSTANT), [1], compute_degree) == 1
 
 
-def _run_program(
+def run_program(
     program: Program,
     constants: Sequence[_Node],
     inputs: Sequence[_Node],
@@ -110,7 +110,7 @@ def _enclose_operation(name: str, arguments: list[_Enclosure]) -> _Enclosure:
     return _Enclosure(value, round_outward(*ends))
 
 
-def _has_poles(program: Program, constants: Sequence[Operand]) -> bool:
+def has_poles(program: Program, constants: Sequence[Operand]) -> bool:
     """Return whether a finite value can have an infinite bound."""
     poles = []
 
@@ -128,5 +128,5 @@ def _has_poles(program: Program, constants: Sequence[Operand]) -> bool:
         return None
 
     with np.errstate(all="ignore"):
-        _run_program(program, constants, [None] * len(program), fold_constants)
+        run_program(program, constants, [None] * len(program), fold_constants)
     return any(poles)

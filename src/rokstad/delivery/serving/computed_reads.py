@@ -17,9 +17,9 @@ from rokstad.delivery.computed_scans import (
     Task,
     divide_tasks,
     merge_intervals,
-    plan_tier_reads,
 )
 from rokstad.delivery.computed_spans import ComputedPlan, build_extent_request, clip_spans
+from rokstad.delivery.computed_tiers import TierRead, divide_cells, list_cell_grids, select_tasks
 from rokstad.delivery.grids import Grid
 from rokstad.delivery.messages import ReadRequest
 from rokstad.delivery.serving import calls
@@ -32,9 +32,10 @@ from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 
 _Result = TypeVar("_Result")
+_Read = TypeVar("_Read", Scan, TierRead)
 
-# The scans that a node runs at once for large queries. Each holds up to 80 MB.
-_MAX_RUNNING_SCANS = 6
+# The reads of inputs that a node runs at once for large queries. Each holds up to 40 MB.
+_MAX_RUNNING_READS = 6
 
 
 class ComputedReader:
@@ -45,7 +46,7 @@ class ComputedReader:
     ) -> None:
         self.context = context
         self.workers, self._large_workers = small_workers, large_workers
-        self._large_slots = asyncio.Semaphore(_MAX_RUNNING_SCANS)
+        self._large_slots = asyncio.Semaphore(_MAX_RUNNING_READS)
 
     async def plan_reads(
         self,
@@ -95,7 +96,7 @@ class ComputedReader:
             row_count=sum(rows.seconds.size for span in spans for rows in span),
         )
 
-    async def run_scans(
+    def run_scans(
         self,
         plan: ComputedPlan,
         tasks: Iterable[Task],
@@ -104,28 +105,8 @@ class ComputedReader:
         is_large: bool,
     ) -> AsyncIterator[tuple[Scan, _Result]]:
         """Yield the scans of `tasks` in order, each with the result of `evaluate`."""
-        workers = self._large_workers if is_large else self.workers
-
-        async def run_scan(scan_tasks: list[Task]) -> tuple[Scan, _Result]:
-            async with self._acquire_slot(is_large):
-                arguments = scan_tasks, flags, plan.entry_revisions
-                scan = await workers.run_sized(Scan, *arguments, sensor_count=len(scan_tasks))
-                replies = await self._read_inputs(scan.requests, is_large)
-                sizes = {"sensor_count": len(scan_tasks), "row_count": scan.row_count}
-                return scan, await workers.run_sized(evaluate, scan, replies, **sizes)
-
-        running: deque[asyncio.Task[tuple[Scan, _Result]]] = deque()
-        try:
-            for scan_tasks in divide_tasks(tasks):
-                running.append(asyncio.create_task(run_scan(scan_tasks)))
-                if len(running) >= _MAX_RUNNING_SCANS:
-                    yield await running[0]
-                    running.popleft()
-            while running:
-                yield await running[0]
-                running.popleft()
-        finally:
-            calls.discard_tasks(running)
+        create_scan = partial(Scan, flags=flags, entry_revisions=plan.entry_revisions)
+        return self._run_reads(divide_tasks(tasks), create_scan, evaluate, is_large)
 
     async def _read_intervals(
         self,
@@ -136,20 +117,52 @@ class ComputedReader:
         is_large: bool,
     ) -> list[IntervalPart]:
         workers, parts = self._large_workers if is_large else self.workers, []
-        reads, tasks = await workers.run_sized(
-            plan_tier_reads, tasks, grid, flags, plan.entry_revisions, sensor_count=len(tasks)
-        )
-        replies = await self._read_inputs([each.request for each in reads], is_large)
-        for read, reply in zip(reads, replies, strict=True):
-            part, others = await workers.run_sized(
-                read.map_intervals, reply, grid, row_count=len(reply) // 8
+        settle_cells = partial(TierRead.settle_cells, grid=grid)
+        for cells in list_cell_grids(grid):
+            selected, tasks = await workers.run_sized(
+                select_tasks, tasks, grid, cells, sensor_count=len(tasks)
             )
-            parts.append(part)
-            tasks += others
+            create_read = partial(
+                TierRead, cells, flags=flags, entry_revisions=plan.entry_revisions
+            )
+            async for _, (settled, others) in self._run_reads(
+                divide_cells(selected, cells), create_read, settle_cells, is_large
+            ):
+                parts += settled
+                tasks += others
         evaluate = partial(Scan.compute_intervals, grid=grid)
         async for _, scanned in self.run_scans(plan, tasks, flags, evaluate, is_large):
             parts += scanned
         return parts
+
+    async def _run_reads(
+        self,
+        batches: Iterable[list[Task]],
+        create_read: Callable[[list[Task]], _Read],
+        evaluate: Callable[[_Read, Sequence[bytes]], _Result],
+        is_large: bool,
+    ) -> AsyncIterator[tuple[_Read, _Result]]:
+        workers = self._large_workers if is_large else self.workers
+
+        async def run_read(tasks: list[Task]) -> tuple[_Read, _Result]:
+            async with self._acquire_slot(is_large):
+                read = await workers.run_sized(create_read, tasks, sensor_count=len(tasks))
+                replies = await self._read_inputs(read.requests, is_large)
+                sizes = {"sensor_count": len(tasks), "row_count": read.row_count}
+                return read, await workers.run_sized(evaluate, read, replies, **sizes)
+
+        running: deque[asyncio.Task[tuple[_Read, _Result]]] = deque()
+        try:
+            for tasks in batches:
+                running.append(asyncio.create_task(run_read(tasks)))
+                if len(running) >= _MAX_RUNNING_READS:
+                    yield await running[0]
+                    running.popleft()
+            while running:
+                yield await running[0]
+                running.popleft()
+        finally:
+            calls.discard_tasks(running)
 
     async def _read_inputs(self, requests: Sequence[ReadRequest], is_large: bool) -> list[bytes]:
         reads = [
