@@ -133,6 +133,7 @@ def test_registered_sensor_keeps_its_earlier_entries():
         ([Definition("x", '"P" + "other"')], "must be in dam 'north'"),
         ([Definition("x", '"P"', max_age=-1)], "max_age"),
         ([Definition("timestamp", '"P"')], "reserved"),
+        ([Definition("kPa\xa0", '"P"')], "only in spaces"),
         ([Definition("P", '"T"')], "has a radio"),
         ([Definition("manual", None)], "expression is required"),
         ([Definition("manual", '"P"', kind="other")], "kind must stay"),

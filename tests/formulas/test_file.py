@@ -37,6 +37,13 @@ def test_rows_have_their_own_expressions_or_only_constants(tmp_path):
     ]
 
 
+def test_headings_can_have_another_letter_case(tmp_path):
+    text = "SENSOR_ID,GAUGE,r0,G\nq,it's,1,2\n"
+    [definition] = read_text(tmp_path, text, "G * ({gauge} - R0) / g + '{gauge}-T'").definitions
+    assert definition.expression == "G * (\"it's\" - R0) / g + 'it''s-T'"
+    assert definition.constants == {"G": 2, "R0": 1}
+
+
 @pytest.mark.parametrize(
     ("text", "message"),
     [

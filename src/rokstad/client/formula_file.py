@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -12,7 +12,7 @@ from rokstad.delivery.times import format_time, parse_step, parse_time
 from rokstad.errors import InvalidInputError
 from rokstad.formats.delimited import Row, find_header, normalize_column_name, unescape_cell
 from rokstad.formats.number_text import NumberParser
-from rokstad.formulas.expression import Name, parse_expression
+from rokstad.formulas.expression import QUOTED_PATTERN, Name, parse_expression
 from rokstad.formulas.register import convert_to_name
 
 _TEXT_FIELDS = ("kind", "unit", "description")
@@ -20,8 +20,9 @@ _TEXT_FIELDS = ("kind", "unit", "description")
 _FIELDS = {name: name for name in ("sensor_id", "expression", "from", "max_age", *_TEXT_FIELDS)}
 _FIELDS |= {"formula": "expression", "units": "unit"}
 _FIELDS |= dict.fromkeys(("start", "valid_from", "effective_from", "effective_date"), "from")
-# In an expression, it stands for the sensor whose id is in the named column.
-_PLACEHOLDER_PATTERN = re.compile(r"""["'\u201c]?\{(\w+)\}["'\u201d]?""")
+# In an expression, it stands for the id in the named column, or within quotes for a part of an id.
+_PLACEHOLDER_PATTERN = re.compile(r"\{(\w+)\}")
+_OPERAND_PATTERN = re.compile(f"{QUOTED_PATTERN.pattern}|{_PLACEHOLDER_PATTERN.pattern}")
 _DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d|\d{1,2}[./]\d{1,2}[./]\d{2,4}\b")
 
 
@@ -101,23 +102,36 @@ def _parse_row(
     numbers: NumberParser,
     unused_names: set[str],
 ) -> FormulaDefinition:
-    def substitute_id(placeholder: re.Match[str]) -> str:
-        if not (sensor_id := others.get(placeholder[1], "")).strip():
-            raise ValueError(f"the expression needs a sensor id in the column {placeholder[1]!r}")
-        unused_names.discard(placeholder[1])
-        return '"' + sensor_id.replace('"', '""') + '"'
+    def read_cell(name: str, exact_names: Collection[str] = ()) -> str:
+        """A heading can have another letter case, unless it is among `exact_names` in that one."""
+        if name not in others:
+            headings = (each for each in others if each not in exact_names)
+            name = next((each for each in headings if each.lower() == name.lower()), name)
+        unused_names.discard(name)
+        return others.get(name, "")
+
+    def substitute_ids(operand: re.Match[str]) -> str:
+        quoted = f'"{operand[0]}"' if operand[1] else operand[0]
+
+        def substitute_id(placeholder: re.Match[str]) -> str:
+            if not (text := read_cell(placeholder[1])).strip():
+                raise ValueError(
+                    f"the expression needs a sensor id in the column {placeholder[1]!r}"
+                )
+            return text.replace(quoted[-1], 2 * quoted[-1])
+
+        return _PLACEHOLDER_PATTERN.sub(substitute_id, quoted)
 
     if "sensor_id" not in fields:
         raise ValueError("sensor_id must not be blank")
     names = list(others)
     if expression is not None:
-        expression = _PLACEHOLDER_PATTERN.sub(substitute_id, expression.strip().removeprefix("="))
+        expression = _OPERAND_PATTERN.sub(substitute_ids, expression.strip().removeprefix("="))
         operands = parse_expression(expression).constants
         names = [each.name for each in operands if isinstance(each, Name) and not each.sensor_id]
     constants = {}
     for name in names:
-        unused_names.discard(name)
-        if text := others.get(name, "").strip():
+        if text := read_cell(name, names).strip():
             constants[name] = numbers.parse_number(name, text)
             if not math.isfinite(constants[name]):
                 raise ValueError(f"{name} must be a finite number, got {text[:60]!r}")

@@ -81,6 +81,7 @@ def set_formulas(
             raise InvalidInputError(f"sensor {sensor_id[:80]!r}: {error}") from None
     base = configuration
     if added:
+        _refuse_similar_ids(configuration, added)
         new_sensors = [replace(each, formulas=()) for each in updated if each.sensor_id in added]
         configuration = add_sensors(configuration, new_sensors, author)
         chains |= index_installations(configuration, added)
@@ -192,6 +193,17 @@ def _create_sensors(
         for name in unregistered:
             chains[name] = [SensorInfo(name, source.dam, "", DEFAULT_KIND, source.position)]
     return added
+
+
+def _refuse_similar_ids(configuration: Configuration, new_ids: Collection[str]) -> None:
+    """A stray space would define another sensor, and leave the intended one as it was."""
+    existing_ids = (each.sensor_id for each in FormulaIndex(configuration.links).computed)
+    spellings = {" ".join(each.split()): each for each in existing_ids}
+    for sensor_id in sorted(new_ids):
+        if (other := spellings.setdefault(" ".join(sensor_id.split()), sensor_id)) != sensor_id:
+            raise InvalidInputError(
+                f"sensor_id {sensor_id!r} differs from {other!r} only in spaces"
+            )
 
 
 def _get_computable(sensor_id: str, chains: _Chains) -> SensorInfo:

@@ -40,6 +40,8 @@ _READ_CELLS = 100_000
 _MAX_SCANNED_READINGS = 4_000_000
 # A shorter span is scanned, since a read of the tiers has the overhead of such a scan.
 _MIN_SPAN_SECONDS = 6 * HOUR_SECONDS
+# A scan takes less time for this many further seconds than for a further span.
+_MAX_RESCANNED_SECONDS = HOUR_SECONDS
 # With several inputs, two cells of each interval are usually scanned for its extremes.
 _MIN_CELLS_PER_INTERVAL = 4
 
@@ -66,7 +68,8 @@ def select_tasks(tasks: Sequence[Task], grid: Grid, cells: Grid) -> tuple[list[T
         if len(inputs := span.piece.inputs) == 1:
             is_useful = cells.step <= DAY_SECONDS
         else:
-            is_useful = cells.step * _MIN_CELLS_PER_INTERVAL <= grid.step
+            # The archive decodes whole hours, so shorter cells would not save a scan's reads.
+            is_useful = HOUR_SECONDS <= cells.step <= grid.step // _MIN_CELLS_PER_INTERVAL
             is_useful &= all(sensor.interval_seconds == 1 for sensor, _ in inputs)
         is_long = reading_count > _MAX_SCANNED_READINGS and span.end - start >= _MIN_SPAN_SECONDS
         is_selected = is_mapped or (is_useful and is_long and cells.step >= ROLLUP_SECONDS)
@@ -199,6 +202,8 @@ class TierRead:
             first_rows, group_indices = np.flatnonzero(is_first), np.cumsum(is_first) - 1
             is_settled &= ~(lowest < np.fmin.reduceat(minimum, first_rows)[group_indices])
             is_settled &= ~(highest > np.fmax.reduceat(maximum, first_rows)[group_indices])
+        if not is_settled.all() and not is_affine(spans[0].piece.program):
+            is_settled &= _measure_settled_runs(cells, is_settled) > _MAX_RESCANNED_SECONDS
         # Those of a settled cell are exact, or within the extremes of another cell.
         invalid_count = np.where(is_empty, first.ok_count, first.invalid_count)
         intervals = first._replace(
@@ -240,6 +245,15 @@ class TierRead:
         runs = tasks[is_first], starts[is_first], ends[np.roll(is_first, -1)]
         for task, start, end in zip(*(each.tolist() for each in runs), strict=True):
             yield self.tasks[task][0], self.tasks[task][1].clip_span(start, end)
+
+
+def _measure_settled_runs(cells: _Cells, is_settled: BoolArray) -> IntArray:
+    """Return the seconds of the run of settled cells that each settled cell is in."""
+    is_first = (
+        ~is_settled | ~np.roll(is_settled, 1) | (np.diff(cells.task_indices, prepend=-1) != 0)
+    )
+    lengths: IntArray = np.add.reduceat(cells.ends - cells.starts, np.flatnonzero(is_first))
+    return lengths[np.cumsum(is_first) - 1]
 
 
 def _list_bounds(span: ComputedSpan) -> list[float]:

@@ -45,12 +45,12 @@ _SYMBOLS = {symbol: symbol for symbol in ("**", *"+-*/(),")} | {
     "\N{MULTIPLICATION SIGN}": "*",
     "\N{MIDDLE DOT}": "*",
 }
-NAME_PATTERN = re.compile(r"[^\W\d]\w*")
-_QUOTED_PATTERN = re.compile(r""""(?:[^"]|"")*"|'(?:[^']|'')*'|\u201c[^\u201d]*\u201d""")
+_NAME_PATTERN = re.compile(r"[^\W\d]\w*")
+QUOTED_PATTERN = re.compile(r""""(?:[^"]|"")*"|'(?:[^']|'')*'|\u201c[^\u201d]*\u201d""")
 _TOKEN_PATTERN = re.compile(
-    rf"""(?P<quoted>{_QUOTED_PATTERN.pattern})(?:\.(?P<attribute>{NAME_PATTERN.pattern}))?
+    rf"""(?P<quoted>{QUOTED_PATTERN.pattern})(?:\.(?P<attribute>{_NAME_PATTERN.pattern}))?
     |(?P<number>(?:[0-9]+\.?[0-9]*|\.[0-9]+)(?:[eE][+-]?[0-9]+)?)
-    |(?P<name>{NAME_PATTERN.pattern})(?P<call>(?=\s*\())?
+    |(?P<name>{_NAME_PATTERN.pattern})(?P<call>(?=\s*\())?
     |\*\*|\S""",
     re.VERBOSE,
 )
@@ -79,7 +79,7 @@ class _TemplateError(Exception):
 
 def list_quoted_ids(text: str) -> list[str]:
     """Return the sensor ids in a valid expression, in a tenth of the time of parsing it."""
-    return list(map(_remove_quotes, _QUOTED_PATTERN.findall(text)))
+    return list(map(_remove_quotes, QUOTED_PATTERN.findall(text)))
 
 
 def parse_expression(text: str) -> Expression:

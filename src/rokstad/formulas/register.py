@@ -19,7 +19,13 @@ from rokstad.formulas.expression import (
     list_quoted_ids,
     parse_expression,
 )
-from rokstad.protocol.inventory import Formula, SensorInfo, is_radio_link
+from rokstad.protocol.inventory import (
+    MAX_INTERVAL_SECONDS,
+    Formula,
+    SensorInfo,
+    has_radio,
+    is_radio_link,
+)
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 
@@ -175,7 +181,10 @@ class FormulaIndex:
                 if max_age is not None:
                     # The limit of an outer formula does not shorten those of an inlined one.
                     inputs = (
-                        Input(stored, max(max_age, own_age) if sensor.formulas else max_age)
+                        Input(
+                            stored,
+                            _limit_age(stored, max(max_age, own_age * bool(sensor.formulas))),
+                        )
                         for stored, own_age in piece.inputs
                     )
                     piece = piece._replace(inputs=tuple(inputs))
@@ -257,6 +266,12 @@ def parse_attribute(text: str) -> float:
     except ValueError:
         return math.nan
     return number if math.isfinite(number) else math.nan
+
+
+def _limit_age(sensor: SensorInfo, max_age: int) -> int:
+    """Each read of a slow radio sensor includes every second of that age."""
+    is_scanned = has_radio(sensor) and sensor.interval_seconds > 1
+    return min(max_age, 2 * MAX_INTERVAL_SECONDS) if is_scanned else max_age
 
 
 def _get_period(sensor: SensorInfo) -> Range:
