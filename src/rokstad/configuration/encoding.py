@@ -18,7 +18,7 @@ from rokstad.configuration.legacy_inventory import decode_legacy_links
 from rokstad.configuration.local_copy import CopyUpdate
 from rokstad.configuration.model import Configuration, Inventory
 from rokstad.errors import DECODE_ERRORS, InvalidInputError
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import SensorInfo, is_radio_link
 from rokstad.protocol.sensor_columns import SensorColumns
 from rokstad.storage.errors import UnsupportedFormatError
 
@@ -95,11 +95,15 @@ def decode_inventory(data: bytes, previous: Inventory) -> Inventory:
     """Decode one link at a time, sharing unchanged links with `previous` to save memory."""
     inventory: Inventory = {}
     links = decode_compressed(data, dict[str, msgspec.Raw])
-    is_large = sum(map(len, links.values())) > _MAX_EXPANDED_INVENTORY_BYTES
+    # Computed sensors have too little in common to gain from columns.
+    is_large = (
+        sum(len(links[each]) for each in filter(is_radio_link, links))
+        > _MAX_EXPANDED_INVENTORY_BYTES
+    )
     converted = decode_legacy_links(links) if data[:1] < _FIRST_SEALED_VERSION else {}
     for link, encoded in links.items():
         columns = SensorColumns(converted.get(link) or _sensor_decoder.decode(encoded))
         # The sensors of the tuple share their equal strings.
-        sensors = columns if is_large else tuple(columns)
+        sensors = columns if is_large and is_radio_link(link) else tuple(columns)
         inventory[link] = previous[link] if sensors == previous.get(link) else sensors
     return inventory

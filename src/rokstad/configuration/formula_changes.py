@@ -144,12 +144,9 @@ def record_revisions(
     It raises `InvalidInputError` if a formula that involves them has a cycle or is too large.
     """
     before, after = FormulaIndex(base.links), FormulaIndex(edited.links)
-    indices = before, after
-    own = (each for index in indices for name in sensor_ids for each in index.find_chain(name))
-    affected = {
-        (each.link, each.address)
-        for each in (*(s for s in own if s.formulas), *after.list_dependants(*sensor_ids))
-    }
+    edited_ids = set(sensor_ids)
+    own = (each for each in (*before.computed, *after.computed) if each.sensor_id in edited_ids)
+    affected = {(each.link, each.address) for each in (*own, *after.list_dependants(*edited_ids))}
     revision, updated = edited.register_revision + 1, []
     for link, address in sorted(affected):
         sensor = edited.links[link][address]

@@ -252,8 +252,8 @@ def _measure_settled_runs(cells: _Cells, is_settled: BoolArray) -> IntArray:
     is_first = (
         ~is_settled | ~np.roll(is_settled, 1) | (np.diff(cells.task_indices, prepend=-1) != 0)
     )
-    lengths: IntArray = np.add.reduceat(cells.ends - cells.starts, np.flatnonzero(is_first))
-    return lengths[np.cumsum(is_first) - 1]
+    lengths = np.add.reduceat(cells.ends - cells.starts, np.flatnonzero(is_first))
+    return np.asarray(lengths[np.cumsum(is_first) - 1])
 
 
 def _list_bounds(span: ComputedSpan) -> list[float]:
