@@ -1,4 +1,4 @@
-"""Time the queries, failover, rebuild and backup of loaded and manual readings on real nodes.
+"""Time the queries, failover, rebuild, backup and restore of entries on real nodes.
 
 The instruments of `load_history` are in 12 dams. One more dam has manual sensors, whose weekly
 entries are one commit each. The values of the queries are checked.
@@ -23,6 +23,7 @@ from benchmarks.load_history import (
     name_instrument,
 )
 from rokstad.protocol.inventory import SensorInfo
+from tests.support.backup_history import start_restore
 from tests.support.cluster import run_command, start_cluster
 
 WEEK_SECONDS = 7 * 86_400
@@ -145,6 +146,16 @@ def main() -> None:
         for label in ("first", "second"):
             with print_duration(f"{label} backup of the cluster"):
                 run_command("cluster", "backup", cluster.directory, Path(name) / "backup")
+        nodes = cluster.list_nodes()
+        cluster.kill_nodes(*nodes)
+        cluster.delete_disks(*nodes)
+        with print_duration("restore of the cluster"):
+            restore = start_restore(cluster, Path(name) / "backup", "--keep-token")
+            cluster.start_nodes(*nodes)
+            restore.communicate()
+        assert restore.returncode == 0
+        assert len(client.read_readings(dam="manual")) == 520 * len(manual_ids)
+        time_queries(client, options)
         for path in cluster.directory.glob("*.log"):
             path.unlink()
 

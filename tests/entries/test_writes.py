@@ -186,6 +186,21 @@ async def test_commit_that_timed_out_is_confirmed_once():
     assert len(await node.writer.list_loads()) == 1
 
 
+async def test_repeated_staging_does_not_send_a_pending_part_again():
+    node, writes = EntryNode(SENSORS), []
+    write_records = node.write_records
+
+    async def commit_with_the_next_write(link, records):
+        writes.append(records)
+        if len(writes) == 1:
+            raise UnavailableError("no majority answered in time")
+        await write_records(link, [*writes[-2], *records])
+
+    node.write_records = commit_with_the_next_write
+    await node.writer.stage_entries(build_table([("a", 1, 1.0)]))
+    assert list(map(len, writes)) == [1, 0]
+
+
 async def test_commit_that_surfaces_late_is_announced_and_replaces_no_confirmed_value():
     former, node = EntryNode(SENSORS), EntryNode(SENSORS)
     await write_rows(former, ("a", 1, 1.0), ("a", 2, 2.0))

@@ -56,10 +56,14 @@ class _Page:
 
 @dataclass
 class _Journal:
+    """What one epoch of a link has written."""
+
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     page: _Page = field(default_factory=_Page)
     # The write of a page that timed out. It can still commit, so no other may precede it.
     unconfirmed: list[Record] = field(default_factory=list)
+    # The parts whose write is in progress, or has timed out.
+    pending_keys: set[str] = field(default_factory=set)
 
 
 class EntryHandlers:
@@ -77,15 +81,24 @@ class EntryHandlers:
         calls.LOADS.register_handler(context.transport, self._list_loads)
         calls.VERSIONS.register_handler(context.transport, self._list_versions)
 
+    def _get_journal(self, served: ServedLink) -> _Journal:
+        return self._journals.setdefault(served.entries, _Journal())
+
     async def _stage_parts(self, request: calls.StageRequest) -> None:
         served = self._served.get_link(request.link)
         _validate_runs(served, (run for part in request.parts for run in part.runs), ())
         if self._store.directory:
             require_free_space(self._store.directory, "the load", _RESERVED_BYTES)
+        pending_keys = self._get_journal(served).pending_keys
         async with self._staging_slots:
+            if not pending_keys.isdisjoint(keys := {part.key for part in request.parts}):
+                # Writes commit in order, so this waits for the earlier attempt without a copy.
+                await self._write_records(served.owned, [])
             stored = served.owned.view.stored.chunks
             if parts := [part for part in request.parts if part.key not in stored]:
+                pending_keys |= keys
                 await self._write_records(served.owned, [part.build_chunk() for part in parts])
+            pending_keys -= keys
 
     async def _list_loads(self, request: calls.ListRequest) -> list[tuple[int, LoadInfo]]:
         index = await (await self._served.confirm_link(request.link)).entries.get_index()
@@ -101,7 +114,7 @@ class EntryHandlers:
 
     async def _answer_commit(self, request: calls.CommitRequest) -> calls.CommitReply:
         served = self._served.get_link(request.link)
-        journal = self._journals.setdefault(served.entries, _Journal())
+        journal = self._get_journal(served)
         async with journal.lock:
             await self._confirm_journal(served, journal)
             stored = await served.entries.create_reader()

@@ -31,7 +31,7 @@ _Result = TypeVar("_Result")
 # Up to this many rows of a link are stored within their commit, and indexed in memory.
 _MAX_INLINE_ROWS = 1024
 # A request ends with the part that takes it beyond this size.
-_REQUEST_BYTES = 512 << 10
+_REQUEST_BYTES = 256 << 10
 # A commit can have to compare hundreds of millions of rows. A change of owner ends it earlier.
 _COMMIT_TIMEOUT_SECONDS = 600.0
 # The number of links that one call uses at once.
