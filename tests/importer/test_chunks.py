@@ -2,6 +2,7 @@
 
 from collections import Counter
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -213,3 +214,11 @@ def test_a_wide_parquet_file_is_read_some_columns_at_a_time(tmp_path, monkeypatc
     monkeypatch.setattr(parquet_table, "MAX_FLOAT_COLUMNS", 4)
     assert len(expected) == 20
     assert read_file(path)[1] == expected
+
+
+def test_a_parquet_decimal_is_the_nearest_float(tmp_path):
+    texts = [f"{number:.6f}" for number in np.random.default_rng(4).uniform(0, 5, 500)]
+    values = pa.array(map(Decimal, texts), pa.decimal128(38, 18))
+    times = pa.array(np.arange(500), pa.timestamp("s"))
+    pq.write_table(pa.table({"time": times, "a": values}), tmp_path / "input.parquet")
+    assert list(read_file(tmp_path / "input.parquet")[1]["a"].values()) == list(map(float, texts))

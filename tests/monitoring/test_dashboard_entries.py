@@ -7,9 +7,12 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
+from rokstad.delivery.times import format_time
 from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import SeriesStart
 from tests.support.browser import GET_PLOT, confirm_dialog, open_page, sign_in
-from tests.support.cluster import start_cluster
+from tests.support.delivery import create_block, create_sensor
+from tests.support.preloaded import START, start_cluster_with_records
 from tests.support.receivers import find_program
 
 WEEK = 7 * 86_400
@@ -18,7 +21,7 @@ WEIR_VALUES = [4.1, 4.25, 4.2, 4.4, 4.35, 4.3]
 SENSORS = [
     SensorInfo(WEIR_ID, "north", "", "weir", unit="l/s", interval_seconds=WEEK),
     *(SensorInfo(name, "north", "", "level", unit="m") for name in ("old", "logger", "new")),
-    SensorInfo("radio", "north", "link-0", "strain"),
+    create_sensor("radio", "x", 0),
 ]
 OLD_SECONDS = [-1_000_000_007, -999_000_000, -997_654_321]
 
@@ -26,7 +29,9 @@ OLD_SECONDS = [-1_000_000_007, -999_000_000, -997_654_321]
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     find_program("chromium")
-    with start_cluster(tmp_path_factory.mktemp("entries") / "cluster", SENSORS) as started:
+    directory = tmp_path_factory.mktemp("entries") / "cluster"
+    records = {"x": [SeriesStart(0, START), create_block(0, START, np.arange(3600) / 100 - 9)]}
+    with start_cluster_with_records(directory, SENSORS, records, 1) as started:
         weeks = int(time.time()) - WEEK * np.arange(len(WEIR_VALUES), 0, -1) + 3600
         hours = 3600 * np.r_[400_000:420_000, 424_000:440_000]
         with started.create_client() as client:
@@ -35,8 +40,10 @@ def cluster(tmp_path_factory):
                     (WEIR_ID, weeks, np.array(WEIR_VALUES)),
                     ("old", np.array(OLD_SECONDS), np.array([1e-7, 412.123456789, 3.0])),
                     ("logger", hours, np.sin(hours / 5e6)),
+                    ("radio", START - 3600 * np.arange(9000, 0, -1), np.full(9000, 4.0)),
                 ]
             )
+            client.set_formula("root", 'sqrt("radio")', unit="m")
         yield started
 
 
@@ -67,6 +74,25 @@ def test_only_an_outage_breaks_the_line_of_a_logger(page, cluster):
     breaks = [x // 3600 for x, y in zip(line["x"], line["y"], strict=True) if y is None]
     assert breaks == [pytest.approx(420_000, abs=100)]
     assert page.evaluate(f"{GET_PLOT}.layout.shapes ?? []") == []
+
+
+@pytest.mark.parametrize(("sensor_id", "old_value"), [("radio", 4), ("root", 2)])
+def test_loaded_history_precedes_the_readings_of_a_radio(page, cluster, sensor_id, old_value):
+    sign_in(page, cluster, sensor_id, route=f"#sensor/{sensor_id}?span=All")
+    line = get_line(page)
+    assert line["x"][0] == pytest.approx(START - 9000 * 3600, abs=4 * WEEK)
+    assert {y for x, y in zip(line["x"], line["y"], strict=True) if x < START - 4 * WEEK} == {
+        old_value
+    }
+
+
+def test_a_computed_sensor_shades_the_seconds_without_a_result(page, cluster):
+    times = f"start={format_time(START)}&end={format_time(START + 3600)}"
+    sign_in(page, cluster, "invalid", route=f"#sensor/root?{times}")
+    assert get_line(page)["y"][-1] == pytest.approx(27**0.5, abs=0.02)
+    (shape,) = page.evaluate(f"{GET_PLOT}.layout.shapes")
+    assert shape["name"] == "Invalid, left out"
+    assert (shape["x0"], shape["x1"]) == (START, pytest.approx(START + 900, abs=15))
 
 
 def test_a_round_with_a_phone(cluster, browser):

@@ -83,7 +83,7 @@ def test_logger_file_becomes_a_plot_with_a_limit(tmp_path, monkeypatch, source):
         newest = list(expected.values())[-1]
         expect(page.locator(".tile").first).to_contain_text(f"{newest:.10g} m")
         alarms = send_request(cluster, "GET", "alarms")["alarms"]
-        assert [alarm for alarm in alarms if alarm["sensor_id"] == "well-level"] == []
+        assert [alarm for alarm in alarms if alarm["sensor_id"] not in (None, "a")] == []
     with Path("well-level.csv").open() as file:
         exported = [float(row["value"]) for row in csv.DictReader(file) if row["value"]]
     assert exported == list(points.values())

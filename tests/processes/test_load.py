@@ -40,6 +40,7 @@ NAMES = [
 ]
 SENSORS = [
     *(SensorInfo(name, "north", "", "piezometer", unit="kPa") for name in NAMES),
+    *(SensorInfo(name, "north", "", "piezometer") for name in ("P-1", "p1")),
     SensorInfo("other", "south", "", "weir"),
     SensorInfo("big south", "south", "", "weir"),
     SensorInfo("radio", "north", "link-0", "strain"),
@@ -169,6 +170,11 @@ def test_unknown_sensors_can_be_registered_renamed_or_skipped(run, client, write
     known = write_file(TOA5.format(station="Toe", name="known", unit="KPA"), "known.dat")
     assert "Skipped 1 sensors: 'Toe/Level'" in run("load", toe, known, "--skip-unknown")
     assert read_values(client, "known") == TOA5_READINGS
+
+
+def test_registered_ids_that_look_alike_are_two_sensors(run, client, write_file):
+    run("load", write_file(format_rows("P-1", 1.5) + "p1,2020-02-01,2.5\n"))
+    assert [list(read_values(client, each).values()) for each in ("P-1", "p1")] == [[1.5], [2.5]]
 
 
 def test_another_unit_is_refused(run, client, write_file):

@@ -97,7 +97,10 @@ def parse_values(
     if not column.is_text:
         if not has_numbers(column):
             raise table.create_cell_error(column, 0, "is not a number")
-        values = np.array(column.cells.cast(pa.float64(), safe=False))
+        # Arrow's direct conversion of a decimal can miss the nearest float.
+        is_decimal = pa.types.is_decimal(column.cells.type)
+        cells = column.cells.cast(pa.string()) if is_decimal else column.cells
+        values = np.array(cells.cast(pa.float64(), safe=False))
         if pa.types.is_float32(column.cells.type):
             for code in OVERFLOW_CODES:
                 values = np.where(values == float(np.float32(code)), code, values)

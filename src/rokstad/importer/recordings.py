@@ -17,7 +17,7 @@ from rokstad.errors import InvalidInputError
 from rokstad.importer.options import ConflictPolicy, ImportOptions
 from rokstad.importer.parquet_table import iterate_parquet_chunks
 from rokstad.importer.samples import Samples, SampleStore, Series
-from rokstad.importer.sensor_ids import group_by_sensor, name_series
+from rokstad.importer.sensor_ids import group_by_sensor
 from rokstad.importer.series import TableParser
 from rokstad.importer.table import Table, TableInfo
 from rokstad.importer.text_table import iterate_text_chunks
@@ -116,8 +116,7 @@ def read_recordings(
     if not (series := [part for _, parts in tables for part in parts]):
         raise InvalidInputError(f"{paths[0]}: the file has no data rows")
     notes = _merge_notes([info for info, _ in tables])
-    names = name_series(series, known_ids)
-    sensors = group_by_sensor(series, names, options.similar_ids, notes, store)
+    sensors = group_by_sensor(series, known_ids, options.similar_ids, notes, store)
     zones = {zone for info, _ in tables for zone in info.zones}
     if options.timezone:
         zones = {parse_timezone(options.timezone)}

@@ -19,7 +19,7 @@ _SEPARATOR_PATTERN = re.compile(r"[\s_.,:;/()\[\]#\u2010-\u2015-]+")
 _DIGIT_SEPARATOR_PATTERN = re.compile(rf"(?<=\d){_SEPARATOR_PATTERN.pattern}(?=\d)")
 
 
-def name_series(series: list[Series], known_ids: Container[str] | None = None) -> list[str]:
+def _name_series(series: list[Series], known_ids: Container[str] | None) -> list[str]:
     """Return the name of each series, after its station where that is needed.
 
     In a scenario, that is where the files have several stations. With the `known_ids` of a
@@ -45,18 +45,18 @@ def name_series(series: list[Series], known_ids: Container[str] | None = None) -
 
 def group_by_sensor(
     series: list[Series],
-    names: list[str],
+    known_ids: Container[str] | None,
     policy: SpellingPolicy,
     notes: list[str],
     store: SampleStore,
 ) -> dict[str, list[Series]]:
     """Return each sensor's series. One name is one sensor, unless the files show otherwise."""
     groups = defaultdict(list)
-    for name, part in zip(names, series, strict=True):
+    for name, part in zip(_name_series(series, known_ids), series, strict=True):
         groups[name].append(part)
     sensors = _split_groups(groups, _list_distinct_labels, "labels", notes)
     sensors = _split_groups(sensors, lambda parts: [part.unit for part in parts], "units", notes)
-    sensors = _resolve_spellings(sensors, policy, notes, store)
+    sensors = _resolve_spellings(sensors, known_ids or (), policy, notes, store)
     for sensor_id, parts in sensors.items():
         _validate_properties(sensor_id, parts)
     return sensors
@@ -64,6 +64,7 @@ def group_by_sensor(
 
 def _resolve_spellings(
     sensors: dict[str, list[Series]],
+    known_ids: Container[str],
     policy: SpellingPolicy,
     notes: list[str],
     store: SampleStore,
@@ -73,11 +74,16 @@ def _resolve_spellings(
     spellings: dict[str, list[str]] = defaultdict(list)
     for sensor_id, parts in sensors.items():
         text = unicodedata.normalize("NFKC", sensor_id).casefold()
+        is_known = sensor_id in known_ids
         similar_ids = spellings[_SEPARATOR_PATTERN.sub("", _DIGIT_SEPARATOR_PATTERN.sub("|", text))]
-        others = (each for each in similar_ids if not _are_distinct(result[each], parts, store))
+        others = (
+            each
+            for each in similar_ids
+            if not ((is_known and each in known_ids) or _are_distinct(result[each], parts, store))
+        )
         other = next(others, None)
         if other is None or policy is SpellingPolicy.SEPARATE:
-            if similar_ids:
+            if similar_ids and not is_known:
                 notes.append(
                     f"{similar_ids[0]!r} and {sensor_id!r} look alike, but are two sensors"
                 )

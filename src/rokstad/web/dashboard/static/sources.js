@@ -3,7 +3,7 @@
 import { getResource, isRecorder } from "./api.js";
 import { createAnchors, createButton, createCaption, createElement, createPanel } from "./dom.js";
 import { confirmWithdrawal, openEntryForm } from "./entry-form.js";
-import { formatExact, formatLabel } from "./format.js";
+import { formatExact, formatLabel, formatSentence } from "./format.js";
 import { createTable, createTimeColumn } from "./table.js";
 import { formatTime } from "./time.js";
 
@@ -72,13 +72,16 @@ export function createEntryList() {
   async function showSensor(newSensor) {
     sensor = newSensor;
     const query = { sensor: sensor.sensor_id, limit: MAX_ENTRY_COUNT };
-    // A radio sensor's page must also open while its link is unavailable.
-    const { entries } = sensor.formula || sensor.problem === "Unavailable"
-      ? { entries: [] }
-      : await getResource("entries", query);
-    table.setRows(entries);
-    caption.textContent = entries.length < MAX_ENTRY_COUNT ? "" : `The newest ${MAX_ENTRY_COUNT}`;
-    element.hidden = entries.length === 0;
+    if (sensor.formula || sensor.problem === "Unavailable") return;
+    try {
+      const { entries } = await getResource("entries", query);
+      table.setRows(entries);
+      caption.textContent = entries.length < MAX_ENTRY_COUNT ? "" : `The newest ${MAX_ENTRY_COUNT}`;
+      element.hidden = entries.length === 0;
+    } catch (error) {
+      // A moved sensor's entries are on its first link, which can be down or in another dam.
+      table.setRows([], formatSentence(error.message));
+    }
   }
 
   return { element, showSensor };
