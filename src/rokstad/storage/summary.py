@@ -22,7 +22,6 @@ from rokstad.protocol.records import (
     Record,
     SeriesStart,
     StateRecord,
-    Stream,
     TimeErrorRange,
 )
 from rokstad.storage.coverage import (
@@ -87,7 +86,7 @@ def merge_records(summary: LinkSummary, records: Iterable[Record]) -> None:
     """Merge `records` into `summary` in place."""
     horizon = get_horizon(summary)
     for record in records:
-        if isinstance(record, Block):
+        if type(record) is Block:
             ranges = summary.covered.get(record.stream_id)
             if ranges and ranges[-1][1] == record.start:
                 ranges[-1] = (ranges[-1][0], record.end)
@@ -95,32 +94,32 @@ def merge_records(summary: LinkSummary, records: Iterable[Record]) -> None:
                 _merge_range(
                     summary.covered, record.stream_id, max(record.start, horizon), record.end
                 )
-        elif isinstance(record, LostRange):
+        elif type(record) is LostRange:
             _merge_range(summary.lost, record.stream_id, max(record.start, horizon), record.end)
-        elif isinstance(record, SeriesStart):
+        elif type(record) is SeriesStart:
             start = min(record.start, summary.series_starts.get(record.stream_id, record.start))
             summary.series_starts[record.stream_id] = max(start, horizon)
-        elif isinstance(record, Branch):
+        elif type(record) is Branch:
             branch = summary.branches.get(record.stream_id)
             if branch is None or record.revision > branch.revision:
                 summary.branches[record.stream_id] = record
-        elif isinstance(record, TimeErrorRange):
+        elif type(record) is TimeErrorRange:
             for part in clip_time_errors([record], horizon, MAX_SECOND):
                 errors = summary.time_errors.get(part.stream_id, ())
                 summary.time_errors[part.stream_id] = add_time_error(errors, part)
-        elif isinstance(record, RateRecord):
+        elif type(record) is RateRecord:
             rate = summary.rates.get(record.address)
             if rate is None or record.revision > rate.revision:
                 summary.rates[record.address] = record
-        elif isinstance(record, NewestReading):
+        elif type(record) is NewestReading:
             newest = summary.newest.get(record.stream_id)
             if record.second >= (newest.end if newest else horizon):
                 summary.newest[record.stream_id] = record
-        elif isinstance(record, Envelope):
+        elif type(record) is Envelope:
             merge_envelopes(summary, [record], horizon)
-        elif isinstance(record, LogChunk):
+        elif type(record) is LogChunk:
             merge_chunks(summary, [record.header])
-        elif not isinstance(record, Stream):
+        elif isinstance(record, StateRecord):
             _merge_state(summary, record)
             horizon = get_horizon(summary)
 
