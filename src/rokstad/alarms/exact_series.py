@@ -6,7 +6,7 @@ failover at the first gap. Between entries, a few gaps stay open for an entry th
 
 import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import pairwise
+from itertools import chain, pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -78,16 +78,18 @@ def select_alarm_rows(run: ComputedRun, first_second: int = MIN_SECOND) -> Rows:
     rows, sensor_id = run.rows, run.series.sensor.sensor_id
     if rows.states.any() and (is_invalid := rows.states == INVALID).any():
         values = rows.values.copy()
-        if own := [each.record for each in run.chunks if each.sensor.sensor_id == sensor_id]:
+        if own := [
+            each.record for each in chain(*run.inputs) if each.sensor.sensor_id == sensor_id
+        ]:
             parts = [each.unpack_rows() for each in own if isinstance(each, EntryBlock)]
             seconds, entered = map(np.concatenate, zip(*parts, strict=True))
             seconds, indices = np.unique(seconds, return_index=True)
             values = entered[indices[seconds.searchsorted(rows.seconds)]]
-        elif not any(INVALID in each.states for each in run.inputs):
+        elif not run.has_invalid_input:
             values[is_invalid] = FORMULA_ERROR
         rows = rows._replace(values=values)
     if rows.seconds.size and rows.seconds[0] < first_second:
-        radio_starts = (e.record.start for e in run.chunks if not isinstance(e.record, EntryBlock))
+        radio_starts = (e.record.start for e in chain(*run.inputs) if type(e.record) is Block)
         return rows.clip_rows(min([first_second, *radio_starts]), MAX_SECOND)
     return rows
 

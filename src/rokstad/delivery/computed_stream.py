@@ -7,6 +7,7 @@ own position in each input, so one that waits delays no other that shares an inp
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import chain
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -16,11 +17,11 @@ from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols
 from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.cursor import LATEST
-from rokstad.delivery.input_chunks import Chunk, convert_chunks
+from rokstad.delivery.input_chunks import Chunk, Task, compute_tasks
 from rokstad.delivery.messages import EntryBlock, LinkDelta, LinkPoll
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.formulas.register import Piece, get_formula_index
-from rokstad.formulas.rows import EMPTY_ROWS, Rows, compute_many, concatenate_rows
+from rokstad.formulas.rows import EMPTY_ROWS, Rows
 from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.protocol.records import Block
@@ -30,7 +31,9 @@ from rokstad.series.register import has_end
 _SHARED_LOOKAHEAD_SECONDS = 4_000_000
 _MIN_LOOKAHEAD_SECONDS, _MAX_LOOKAHEAD_SECONDS = 300, 50_000
 # One call computes about this many rows, and counts each series as so many more.
-_MAX_COMPUTED_ROWS, _SERIES_ROWS = 100_000, 200
+_MAX_COMPUTED_ROWS, _SERIES_ROWS = 200_000, 100
+
+_get_end = attrgetter("end")
 
 
 @dataclass(slots=True, eq=False)
@@ -49,14 +52,14 @@ class ComputedSeries:
 
 
 class ComputedRun(NamedTuple):
-    """All rows of `series` in `[start, end)`. `inputs` are converted from `chunks`."""
+    """All rows of `series` in `[start, end)`. `inputs` has the chunks of each."""
 
     series: ComputedSeries
     start: int
     end: int
     rows: Rows
-    inputs: Sequence[Rows]
-    chunks: list[Chunk]
+    has_invalid_input: bool
+    inputs: list[list[Chunk]]
 
 
 @dataclass(slots=True, eq=False)
@@ -82,11 +85,12 @@ class _Reader:
 
 @dataclass(slots=True)
 class _Link:
-    # By address, the position of the next poll, and that of the last one or after its answer.
-    positions: IntArray
+    # By address, the position of the last poll, or after its answer.
     polled: IntArray
+    # Whether no answer has come since a position was last changed by anything but an answer.
+    has_moved: bool = True
     inputs: dict[int, _Input] = field(default_factory=dict)
-    # The inputs whose element of `positions` may have to change.
+    # The inputs whose element of `polled` may have to change.
     outdated: set[_Input] = field(default_factory=set)
     # The polled installations that have an end, up to which every second has a state.
     ending_addresses: set[int] = field(default_factory=set)
@@ -146,31 +150,31 @@ class ComputedStream:
         if (state := self.links.get(link)) is None:
             return
         state.outdated = {each for each in state.outdated if self._update_position(state, each)}
-        if not np.array_equal(state.positions, state.polled):
-            state.polled, poll.known_version = state.positions.copy(), None
+        if state.has_moved:
+            poll.known_version = None
         poll.input_positions = pack_symbols(state.polled)
         poll.ending_inputs = state.ending_addresses.copy()
 
     def apply_inputs(self, link: str, delta: LinkDelta) -> None:
         """Take the answer to the input positions of the outstanding poll of `link`."""
         state, chunks = self.links[link], defaultdict[int, list[Chunk]](list)
-        state.waiting = delta.waiting
+        state.waiting, state.has_moved, polled = delta.waiting, False, state.polled.data
         records: list[EntryBlock | Block] = [*delta.entries, *delta.blocks]
         for record in records:
-            errors = [each for each in delta.time_errors if each.stream_id == record.stream_id]
-            sensor = state.inputs[record.stream_id].sensor
-            errors.sort(key=attrgetter("start"))
-            chunks[record.stream_id].append(Chunk(sensor, record, errors))
+            chunks[record.stream_id].append(Chunk(state.inputs[record.stream_id].sensor, record))
+        for error in sorted(delta.time_errors, key=attrgetter("start")):
+            for chunk in chunks[error.stream_id]:
+                chunk.time_errors = [*chunk.time_errors, error]
         if self._unresolved:
             addresses = (state.polled == LATEST).nonzero()[0].tolist()
             starts = {each: chunks[each][0].record.start for each in addresses if each in chunks}
             self.resolve_inputs(link, starts)
         for address, added in chunks.items():
-            if (position := int(state.polled[address])) != LATEST:
+            if (position := polled[address]) != LATEST:
                 end = added[-1].record.end
                 self._add_chunks(state.inputs[address], (position, end), added)
                 state.outdated.add(state.inputs[address])
-                state.polled[address] = end
+                polled[address] = end
 
     def resolve_inputs(
         self, link: str, starts: Mapping[int, int], max_second: int = MAX_SECOND
@@ -253,49 +257,38 @@ class ComputedStream:
             if link.polled[address] == reader.end <= reader.series.scanned_end
         }
 
-    def compute_runs(self, annotations: AnnotationIndex | None = None) -> list[ComputedRun]:
+    def compute_runs(
+        self, annotations: AnnotationIndex | None = None, *, has_bounds: bool = True
+    ) -> list[ComputedRun]:
         """Advance some of the series whose inputs have arrived. Flagged inputs are invalid."""
-        ends, row_count = dict[ComputedSeries, int](), 0
+        tasks, runs, row_count = dict[ComputedSeries, Task](), [], 0
         for series in self._ready:
+            start, end = series.scanned_end, self._get_input_end(series)
             if (row_count := row_count + _SERIES_ROWS) > _MAX_COMPUTED_ROWS:
                 break
-            ends[series] = end = self._get_input_end(series)
-            size = sum(len(each.record.payload) for r in series.readers for each in r.chunks)
-            row_count += min(end - series.scanned_end, size)
-        converted = convert_chunks(
-            {
-                chunk: None
-                for series, end in ends.items()
-                for reader in series.readers
-                for chunk in reader.chunks
-                if chunk.record.start < end
-            }
-        )
+            if series.piece and start < end:
+                inputs = [each.chunks for each in series.readers]
+                tasks[series] = Task(series.piece, start, end, inputs)
+                if (size := end - start) > _SERIES_ROWS:
+                    # Entries have far fewer rows than seconds.
+                    size = min(size, sum(len(each.record.payload) for each in chain(*inputs)))
+                row_count += size
+            else:
+                runs.append(ComputedRun(series, start, end, EMPTY_ROWS, False, []))
         flags = annotations if annotations and annotations.log else None
-        tasks = [
-            (each.piece, self._join_inputs(each, converted, end, flags), each.scanned_end, end)
-            for each, end in ends.items()
-            if each.piece and each.scanned_end < end
-        ]
-        results, runs = zip(compute_many(tasks), (each[1] for each in tasks), strict=True), []
-        for series, end in ends.items():
+        results = compute_tasks(list(tasks.values()), flags, has_bounds=has_bounds)
+        for (series, task), result in zip(tasks.items(), results, strict=True):
+            runs.append(ComputedRun(series, task.start, task.end, *result, task.inputs))
+        for series, start, end, rows, _, _ in runs:
             del self._ready[series]
-            start = series.scanned_end
-            rows, inputs = next(results) if series.piece and start < end else (EMPTY_ROWS, [])
-            for sensor in series.piece.intermediates if flags and series.piece else ():
-                assert flags is not None
-                rows = rows.invalidate_ranges(flags.find_flagged_ranges(sensor, start, end))
-            chunks = [each for reader in series.readers for each in reader.chunks]
-            runs.append(ComputedRun(series, start, end, rows, inputs, chunks))
-            if rows.seconds.size:
-                series.position = int(rows.seconds[-1]) + 1
+            if size := len(rows.seconds):
+                series.position = end if size == end - start else int(rows.seconds[-1]) + 1
             self._advance_series(series, end)
         return runs
 
     def _add_input(self, sensor: SensorInfo, address_count: int) -> None:
         if (state := self.links.get(sensor.link)) is None:
-            positions = np.full(address_count, MAX_SECOND)
-            state = self.links[sensor.link] = _Link(positions, positions.copy())
+            state = self.links[sensor.link] = _Link(np.full(address_count, MAX_SECOND))
         if sensor.address not in state.inputs:
             state.inputs[sensor.address] = _Input(sensor)
 
@@ -332,15 +325,21 @@ class ComputedStream:
     def _get_input_end(self, series: ComputedSeries) -> int:
         if series.piece is None:
             return series.scanned_end
-        end = min(series.piece.end, series.end, *(each.end for each in series.readers))
+        end: int = min(series.piece.end, series.end, *map(_get_end, series.readers))
         return max(end, series.scanned_end)
 
     def _update_position(self, state: _Link, source: _Input) -> bool:
         """Set the position of the next poll, and return whether readers at others take turns."""
         ends = {each.end for each in source.readers if each.end < each.pause_second}
-        later = [end for end in ends if end > source.answered_end and LATEST not in ends]
-        address, position = source.sensor.address, min(later or ends, default=MAX_SECOND)
-        state.positions[address] = source.answered_end = position
+        address, position, polled = (
+            source.sensor.address,
+            min(ends, default=MAX_SECOND),
+            state.polled.data,
+        )
+        if len(ends) > 1 and position != LATEST:
+            position = min((each for each in ends if each > source.answered_end), default=position)
+        state.has_moved |= polled[address] != position
+        polled[address] = source.answered_end = position
         if has_end(source.sensor) and LATEST < position < MAX_SECOND:
             state.ending_addresses.add(address)
         else:
@@ -360,24 +359,6 @@ class ComputedStream:
                 if self._get_input_end(series) > series.scanned_end:
                     self._ready[series] = None
 
-    def _join_inputs(
-        self,
-        series: ComputedSeries,
-        converted: Mapping[Chunk, Rows],
-        end: int,
-        flags: AnnotationIndex | None,
-    ) -> list[Rows]:
-        inputs = []
-        for reader in series.readers:
-            parts = [converted[each] for each in reader.chunks if each.record.start < end]
-            rows = parts[0] if len(parts) == 1 else _join_parts(parts)
-            if flags:
-                start = series.scanned_end - reader.max_age
-                ranges = flags.find_flagged_ranges(reader.source.sensor, start, end)
-                rows = rows.invalidate_ranges(ranges)
-            inputs.append(rows)
-        return inputs
-
     def _advance_series(self, series: ComputedSeries, end: int) -> None:
         series.scanned_end = end
         if series.piece is None:
@@ -394,13 +375,3 @@ class ComputedStream:
                 for each in reader.chunks
                 if end < each.record.end or (start < each.record.end and each.has_samples())
             ]
-
-
-def _join_parts(parts: Sequence[Rows]) -> Rows:
-    """Concatenate `parts`. One can repeat rows of the others, if it was read for another series."""
-    joined, end = [], MIN_SECOND
-    for rows in parts:
-        if (rows := rows.clip_rows(end, MAX_SECOND)).seconds.size:
-            joined.append(rows)
-            end = int(rows.seconds[-1]) + 1
-    return concatenate_rows(joined)

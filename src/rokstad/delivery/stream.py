@@ -15,7 +15,6 @@ import pyarrow as pa
 
 from rokstad.arrays import IntArray
 from rokstad.codec.packing import pack_symbols, unpack_symbols
-from rokstad.delivery.annotations import AnnotationIndex
 from rokstad.delivery.batches import (
     DEFAULT_ROW_OPTIONS,
     RowOptions,
@@ -144,7 +143,7 @@ class OrderedStream:
                 parts.append((sensors[block.stream_id], rows))
         runs, payloads = self.advance_positions(deltas)
         if self._computed.has_ready_rows:
-            parts += self._compute_rows(options.annotations)
+            parts += self._compute_rows(options)
         sensors, sparse = [each[0] for each in parts], None
         if parts:
             sparse = convert_rows([each[1] for each in parts])
@@ -270,9 +269,11 @@ class OrderedStream:
     def _get_stored_positions(self, link: str) -> IntArray | None:
         """Return the positions of the sensors of `link` whose rows its owner supplies."""
         seconds = self._positions.seconds.get(link)
-        if seconds is not None and link in self._computed_addresses:
+        if seconds is not None and (addresses := self._computed_addresses.get(link)) is not None:
+            if addresses.size == seconds.size:
+                return None
             seconds = seconds.copy()
-            seconds[self._computed_addresses[link]] = MAX_SECOND
+            seconds[addresses] = MAX_SECOND
         return seconds
 
     def _list_computed_series(self) -> Iterator[ComputedSeries]:
@@ -288,9 +289,10 @@ class OrderedStream:
             for series in self._computed.resolve_inputs(link, starts, max_second):
                 self._positions.seconds[series.sensor.link][series.sensor.address] = series.position
 
-    def _compute_rows(self, annotations: AnnotationIndex) -> list[tuple[SensorInfo, Rows]]:
+    def _compute_rows(self, options: RowOptions) -> list[tuple[SensorInfo, Rows]]:
         parts, positions = [], self._positions
-        for run in self._computed.compute_runs(annotations):
+        has_bounds = "error_bound" in options.schema.names
+        for run in self._computed.compute_runs(options.annotations, has_bounds=has_bounds):
             series, sensor, rows = run.series, run.series.sensor, run.rows
             if series.position == MAX_SECOND:
                 continue

@@ -33,6 +33,8 @@ from rokstad.series.stored import SpanPlan
 
 # How long a query waits for a silent sensor to report its first sample, in units of max_age.
 _SILENCE_FACTOR = 10
+# The positions of a few selections, and of their inputs.
+_MAX_SHARED_PLANS = 6
 
 
 class DriftVerdicts(Protocol):
@@ -45,7 +47,7 @@ class DriftVerdicts(Protocol):
 
 
 class _SharedPlan(NamedTuple):
-    inputs: tuple[int, bool, bytes, set[int]]
+    inputs: tuple[int, bool, set[int]]
     delta: LinkDelta
     row_count: int
 
@@ -65,7 +67,8 @@ class ServedLink:
     version: int = field(default_factory=time.monotonic_ns)
     # What else the answer to a poll depended on when `version` was last checked.
     _poll_inputs: tuple[bool, int] | None = None
-    _shared_plan: _SharedPlan | None = None
+    # By the positions of a poll.
+    _shared_plans: dict[bytes, _SharedPlan] = field(default_factory=dict)
     _entry_source: EntrySource | None = None
     early: EarlyRecords = field(default_factory=lambda: EarlyRecords(time.monotonic_ns()))
     # Before the first tick: the nodes' vote on link time, minus the monotonic time.
@@ -85,16 +88,15 @@ class ServedLink:
 
     def plan_poll(self, poll: LinkPoll, max_rows: int) -> tuple[LinkDelta, list[SpanPlan], int]:
         """Like `LinkSource.plan_poll`. The streams that keep up share one complete answer."""
-        inputs = self.version, self.has_read_quorum, poll.positions, poll.superseded
-        if (
-            (shared := self._shared_plan)
-            and shared.inputs == inputs
-            and shared.row_count < max_rows
-        ):
+        inputs = self.version, self.has_read_quorum, poll.superseded
+        shared = self._shared_plans.get(poll.positions)
+        if shared and shared.inputs == inputs and shared.row_count < max_rows:
             return copy(shared.delta), [], shared.row_count
         delta, plans, row_count = self.source.plan_poll(poll, max_rows, has_read_quorum=inputs[1])
         if not (plans or delta.has_more):
-            self._shared_plan = _SharedPlan(inputs, copy(delta), row_count)
+            if len(self._shared_plans) >= _MAX_SHARED_PLANS:
+                del self._shared_plans[next(iter(self._shared_plans))]
+            self._shared_plans[poll.positions] = _SharedPlan(inputs, copy(delta), row_count)
         return delta, plans, row_count
 
     def get_entry_source(self) -> EntrySource:

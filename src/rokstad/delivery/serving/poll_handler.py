@@ -105,7 +105,7 @@ class PollHandler:
             delta.inputs = self._plan_rows(served, inputs, max_rows, answer, is_input=True)
             if poll.early_sequence is not None:
                 records, delta.early_sequence = served.early.list_records(poll.early_sequence)
-                delta.early_records = served.source.select_early_records(
+                delta.early_records = records and served.source.select_early_records(
                     records, inputs.positions, delta.inputs.blocks
                 )
         delta.link_second, delta.version = served.estimate_second(), served.version
