@@ -11,7 +11,7 @@ import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from itertools import pairwise
 from unittest.mock import patch
 
@@ -57,6 +57,8 @@ class Consumer:
         self._arguments = settings.urls, token, settings.ca_file
         self.rows, self.versions = defaultdict(dict), defaultdict(list)
         self.arrival_times = defaultdict(dict)
+        # The sensors for which the stream last waited, or the last error.
+        self.state = None
         self.changed, self.is_stopped = [], threading.Event()
 
     def follow_stream(self):
@@ -69,6 +71,7 @@ class Consumer:
                         assert second == next(reversed(rows), second - 1) + 1, sensor_id
                         rows[second], self.arrival_times[sensor_id][second] = row, time.time()
                     cursor = batch.cursor
+                    self.state = batch.checkpoint.waiting
                     self.changed += batch.checkpoint.changed
                     if self.is_stopped.is_set():
                         break
@@ -87,11 +90,12 @@ class Consumer:
 
     @contextmanager
     def _open_client(self):
-        with suppress(InvalidInputError, UnavailableError):
+        try:
             with Client(*self._arguments, retry_seconds=0) as client:
                 yield client
-            return
-        time.sleep(0.25)
+        except (InvalidInputError, UnavailableError) as error:
+            self.state = error
+            time.sleep(0.25)
 
 
 def list_rows(table):
@@ -157,6 +161,7 @@ def consumer(cluster):
             executor.submit(consumer.follow_versions),
         ]
         yield consumer
+        print(consumer.state, {key: max(rows, default=0) for key, rows in consumer.rows.items()})
         consumer.is_stopped.set()
         for future in futures:
             future.result()
