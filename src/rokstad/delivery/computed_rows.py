@@ -4,11 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from rokstad.arrays import IntArray
 from rokstad.delivery.grids import Grid, group_seconds
-from rokstad.delivery.intervals import Intervals
 from rokstad.delivery.schemas import STATES
-from rokstad.delivery.sparse_rows import SparseRows, aggregate_values
+from rokstad.delivery.sparse_rows import SparseIntervals, SparseRows, aggregate_values
 from rokstad.formulas.rows import INVALID, LOST, NO_READING, UNDECODED, Rows, concatenate_rows
 
 # The index in `STATES` of each state of `formulas.rows`.
@@ -31,9 +29,12 @@ def convert_rows(parts: Sequence[Rows]) -> SparseRows:
     )
 
 
-def aggregate_rows(rows: Rows, grid: Grid) -> tuple[IntArray, Intervals]:
-    """Return the start and the aggregates of each interval that has one of the non-empty `rows`."""
-    starts, first_rows = group_seconds(rows.seconds, grid)
+def aggregate_rows(parts: Sequence[Rows], grid: Grid) -> SparseIntervals:
+    """Return the aggregates of each interval that has a row, for each of the non-empty `parts`."""
+    groups = [group_seconds(each.seconds, grid) for each in parts]
+    counts, rows = [starts.size for starts, _ in groups], concatenate_rows(parts)
+    starts, first_rows = map(np.concatenate, zip(*groups, strict=True))
+    first_rows += np.cumsum([0, *(each.seconds.size for each in parts[:-1])]).repeat(counts)
     intervals = aggregate_values(rows.values, rows.states.astype(np.bool_), first_rows)
     if intervals.invalid_count.any():
         no_reading, invalid, lost, undecoded = (
@@ -52,4 +53,4 @@ def aggregate_rows(rows: Rows, grid: Grid) -> tuple[IntArray, Intervals]:
             uncertain_count=np.add.reduceat(rows.time_errors > 0, first_rows, dtype=np.int64),
             time_error=np.maximum.reduceat(rows.time_errors, first_rows),
         )
-    return starts, intervals
+    return SparseIntervals(counts, starts, intervals)

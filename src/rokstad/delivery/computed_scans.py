@@ -2,6 +2,7 @@
 
 import heapq
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import cache
 from itertools import accumulate, pairwise
 from operator import itemgetter
 from typing import NamedTuple
@@ -27,7 +28,7 @@ from rokstad.formulas.rows import (
     compute_rows,
     concatenate_rows,
     convert_entries,
-    convert_symbols,
+    convert_runs,
 )
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, add_range
@@ -41,7 +42,7 @@ _GROUP_INPUT_COUNT = 64
 # The work of an input's span, in readings.
 _SPAN_OVERHEAD_READINGS = 1000
 # Spans with fewer rows than this on average are evaluated together.
-_MAX_BATCHED_ROWS = 2000
+_MAX_BATCHED_ROWS = 50_000
 
 # The index of a span in a page, and a part of that span.
 Task = tuple[int, ComputedSpan]
@@ -90,7 +91,7 @@ class Scan:
             )
         ]
         if sum(each.seconds.size for each in inputs.values()) < _MAX_BATCHED_ROWS * len(inputs):
-            results = compute_many(arguments)
+            results = compute_many(arguments, has_bounds=has_bounds)
         else:
             results = [compute_rows(*each, has_bounds=has_bounds) for each in arguments]
         return [
@@ -108,12 +109,15 @@ class Scan:
 
     def compute_intervals(self, replies: Sequence[bytes], grid: Grid) -> list[IntervalPart]:
         """Like `compute_rows`, as aggregates."""
-        parts, results = [], self.compute_valid_rows(replies, has_bounds=False)
-        for (index, _), rows in zip(self.tasks, results, strict=True):
-            if rows.seconds.size:
-                starts, intervals = aggregate_rows(rows, grid)
-                parts.append(IntervalPart(np.full(starts.size, index), starts, intervals))
-        return parts
+        results = self.compute_valid_rows(replies, has_bounds=False)
+        tasks = [
+            (i, rows) for (i, _), rows in zip(self.tasks, results, strict=True) if rows.seconds.size
+        ]
+        if not tasks:
+            return []
+        span_indices, parts = zip(*tasks, strict=True)
+        counts, starts, intervals = aggregate_rows(parts, grid)
+        return [IntervalPart(np.repeat(span_indices, counts), starts, intervals)]
 
 
 def build_requests(
@@ -222,18 +226,11 @@ def _list_read_keys(span: ComputedSpan) -> Iterator[list[_ReadKey]]:
 
 def _decode_readings(request: ReadRequest, reply: bytes) -> Iterator[Rows]:
     symbols, *time_errors = decode_columns(reply)
-    offsets = accumulate((end - start for _, start, end in request.spans), initial=0)
-    seconds: dict[Range, IntArray] = {}
-    for (address, start, end), (first, last) in zip(request.spans, pairwise(offsets), strict=True):
-        if (start, end) not in seconds:
-            seconds[start, end] = np.arange(start, end)
-        yield convert_symbols(
-            request.sensors[address],
-            seconds[start, end],
-            symbols[first:last],
-            request.flagged.get(address, ()),
-            time_errors[0][first:last] if time_errors else None,
-        )
+    list_seconds = cache(np.arange)
+    runs = [(request.sensors[address], list_seconds(*period)) for address, *period in request.spans]
+    parts = convert_runs(runs, symbols, time_errors[0] if time_errors else None)
+    for (sensor, _), rows in zip(runs, parts, strict=True):
+        yield rows.invalidate_ranges(request.flagged.get(sensor.address, ()))
 
 
 def _decode_entries(request: ReadRequest, reply: bytes) -> Iterator[Rows]:

@@ -133,6 +133,8 @@ def list_edges(grid: Grid, indices: range) -> IntArray:
 def group_seconds(seconds: IntArray, grid: Grid) -> tuple[IntArray, IntArray]:
     """Return the start and the first row of each interval that has one of the sorted `seconds`."""
     indices = find_indices(grid, int(seconds[0]), int(seconds[-1]) + 1)
+    if len(indices) == 1:
+        return np.array([grid.get_start(indices[0])]), np.zeros(1, np.int64)
     if isinstance(grid, FixedGrid) and len(indices) > seconds.size // _ROWS_PER_SEARCH:
         starts = seconds - (seconds - grid.origin) % grid.step
         first_rows = np.flatnonzero(np.append(True, starts[1:] != starts[:-1]))

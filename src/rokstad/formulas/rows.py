@@ -6,23 +6,23 @@ one of them was sampled at that second.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import reduce
 from itertools import accumulate, pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from rokstad.arrays import BoolArray, FloatArray, IntArray
-from rokstad.codec.quantizer import INDEX_LIMIT, MISSING, reconstruct_values
+from rokstad.codec.quantizer import INDEX_LIMIT, MISSING, reconstruct_runs
 from rokstad.formulas.evaluation import compute_values, evaluate_program
 from rokstad.formulas.expression import Program
 from rokstad.formulas.intervals import Operand
 from rokstad.formulas.register import Input, Piece
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
-from rokstad.protocol.validity import get_exact_validity, get_validity
+from rokstad.protocol.validity import find_invalid_values, get_exact_validity, get_validity
 
 StateArray = NDArray[np.int8]
 
@@ -82,18 +82,19 @@ def concatenate_rows(parts: Sequence[Rows]) -> Rows:
     """Return the rows of `parts`, one after another."""
     if len(parts := [each for each in parts if each.seconds.size]) <= 1:
         return parts[0] if parts else EMPTY_ROWS
+    bounds: FloatArray | float = parts[0].bounds
     if any(isinstance(each.bounds, np.ndarray) for each in parts):
-        bounds = np.concatenate([np.broadcast_to(p.bounds, p.seconds.shape) for p in parts])
-    else:
+        bounds = _join_arrays([np.broadcast_to(p.bounds, p.seconds.shape) for p in parts])
+    elif any(each.bounds is not bounds and each.bounds != bounds for each in parts):
         bounds = np.repeat([each.bounds for each in parts], [each.seconds.size for each in parts])
     time_errors = None
     if any(each.time_errors is not None for each in parts):
-        time_errors = np.concatenate([_get_time_errors(each) for each in parts])
+        time_errors = _join_arrays([_get_time_errors(each) for each in parts])
     return Rows(
-        np.concatenate([each.seconds for each in parts]),
-        np.concatenate([each.values for each in parts]),
+        _join_arrays([each.seconds for each in parts]),
+        _join_arrays([each.values for each in parts]),
         bounds,
-        np.concatenate([each.states for each in parts]),
+        _join_arrays([each.states for each in parts]),
         time_errors,
     )
 
@@ -106,13 +107,26 @@ def convert_symbols(
     time_errors: IntArray | None = None,
 ) -> Rows:
     """Return an installation's stored symbols as the input of a formula."""
-    values = reconstruct_values(symbols, sensor.error_bound)
+    [rows] = convert_runs([(sensor, seconds)], symbols, time_errors)
+    return rows.invalidate_ranges(flagged)
+
+
+def convert_runs(
+    runs: Sequence[tuple[SensorInfo, IntArray]], symbols: IntArray, time_errors: IntArray | None
+) -> Iterator[Rows]:
+    """Like `convert_symbols`, for the concatenated symbols of installations at some seconds."""
+    sensors, lengths = [each for each, _ in runs], [seconds.size for _, seconds in runs]
+    values = reconstruct_runs(symbols, [each.error_bound for each in sensors], lengths)
     states = np.zeros(symbols.size, np.int8)
     if symbols.max(initial=0) >= INDEX_LIMIT:
         indices = np.flatnonzero((symbols >= MISSING) & (symbols < MISSING + _SYMBOL_STATES.size))
         states[indices], values[indices] = _SYMBOL_STATES[symbols[indices] - MISSING], np.nan
-    rows = Rows(seconds, values, sensor.error_bound, states, time_errors)
-    return invalidate_readings(sensor, rows, flagged)
+    indices = np.flatnonzero(find_invalid_values(values, sensors, lengths) | np.isinf(values))
+    states[indices], values[indices] = INVALID, np.nan
+    for (sensor, seconds), end in zip(runs, accumulate(lengths), strict=True):
+        rows = slice(end - seconds.size, end)
+        own_errors = None if time_errors is None else time_errors[rows]
+        yield Rows(seconds, values[rows], sensor.error_bound, states[rows], own_errors)
 
 
 def convert_entries(
@@ -141,7 +155,9 @@ def compute_rows(
     return _evaluate_rows(piece.program, piece.constants, matched, has_bounds=has_bounds)
 
 
-def compute_many(tasks: Sequence[tuple[Piece, Sequence[Rows], int, int]]) -> list[Rows]:
+def compute_many(
+    tasks: Sequence[tuple[Piece, Sequence[Rows], int, int]], *, has_bounds: bool = True
+) -> list[Rows]:
     """Like `compute_rows` for each of `tasks`, with one evaluation for those of one program."""
     groups: dict[Program, list[int]] = defaultdict(list)
     for index, task in enumerate(tasks):
@@ -152,7 +168,7 @@ def compute_many(tasks: Sequence[tuple[Piece, Sequence[Rows], int, int]]) -> lis
         counts = [each[0].seconds.size for each in matched]
         constants = repeat_constants([tasks[index][0] for index in indices], counts)
         inputs = list(map(concatenate_rows, zip(*matched, strict=True)))
-        rows = _evaluate_rows(program, constants, inputs, has_bounds=True)
+        rows = _evaluate_rows(program, constants, inputs, has_bounds=has_bounds)
         for index, offsets in zip(indices, pairwise(accumulate(counts, initial=0)), strict=True):
             results[index] = rows.select_rows(slice(*offsets))
     return results
@@ -169,9 +185,13 @@ def repeat_constants(pieces: Sequence[Piece], counts: Sequence[int]) -> Sequence
 
 def _match_inputs(piece: Piece, inputs: Sequence[Rows], start: int, end: int) -> list[Rows]:
     """Return the row that each input supplies at each second of the result."""
-    if len(inputs) == 1:
-        return [inputs[0].clip_rows(start, end)]
-    seconds = _merge_seconds([each.clip_rows(start, end).seconds for each in inputs])
+    clipped = [each.clip_rows(start, end) for each in inputs]
+    if len(inputs) == 1 or all(
+        sensor.interval_seconds == 1 and rows.seconds.size == end - start
+        for (sensor, _), rows in zip(piece.inputs, clipped, strict=True)
+    ):
+        return clipped
+    seconds = _merge_seconds([each.seconds for each in clipped])
     if not seconds.size:
         return [EMPTY_ROWS] * len(inputs)
     matched, is_sampled = [], np.zeros(seconds.size, np.bool_)
@@ -200,6 +220,12 @@ def _evaluate_rows(
         time_errors = np.where(np.isnan(values), 0, reduce(np.maximum, uncertain))
     rows = Rows(inputs[0].seconds, values, bounds, states, time_errors)
     return rows.invalidate_values(np.isnan(values))
+
+
+def _join_arrays(arrays: Sequence[NDArray[Any]]) -> NDArray[Any]:
+    """`np.concatenate` would release the GIL for each part, and wait for the other threads."""
+    data = bytearray().join(np.ascontiguousarray(each).data for each in arrays)
+    return np.frombuffer(data, arrays[0].dtype)
 
 
 def _get_time_errors(rows: Rows) -> IntArray:
