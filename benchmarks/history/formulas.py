@@ -1,6 +1,7 @@
 """Time checked queries of computed sensors on real nodes, beside those of their inputs.
 
-The cluster is that of `benchmarks.history.queries`, with `--deep` and at least nine links.
+The cluster is that of `benchmarks.history.queries`, with nine links, and with a history of
+`benchmarks.history.gauges` as `--deep`.
 """
 
 import argparse
@@ -120,8 +121,9 @@ class FormulaQueries(Queries):
             # The dashboard's steps are multiples of the tiers' periods.
             step = {1: 90, 365: 9 * 3600, 3650: 4 * DAY_SECONDS}[days]
             for prefix in ("", *(f"{kind} " for kind in _FORMULAS)):
-                count = 21 if days == 1 or prefix in ("", "linear ") else 3
-                for interface in ("client", "HTTP"):
+                is_slow = days > 1 and prefix not in ("", "linear ")
+                count = 1 if is_slow else 21
+                for interface in ("client",) if is_slow else ("client", "HTTP"):
                     label = f"{prefix or 'raw '}sensor, {name} as 1,000 points"
                     self.time_query(
                         label, period, step, count, interface, sensor=f"{prefix}deep/0002"
@@ -145,7 +147,9 @@ class FormulaQueries(Queries):
             raw_ids = [f"{link}/{each:04}" for link in self.links for each in range(300)]
             self.time_query(f"2,500 raw, {name}", period, step, 3, sensor=raw_ids[:_GAUGE_COUNT])
             for kind in _FORMULAS:
-                is_slow = kind != "linear" and seconds > DAY_SECONDS
+                is_slow = kind == "compensated" and step is not None
+                if is_slow and seconds > DAY_SECONDS:
+                    continue  # These inputs swing so fast that it is a scan of 30 times a day's.
                 for interface in ("client",) if is_slow else ("client", "HTTP", "CLI"):
                     label, count = f"2,500 {kind}, {name}", 1 if is_slow else 3
                     self.time_query(label, period, step, count, interface, dam="dam", kind=kind)

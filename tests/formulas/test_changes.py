@@ -113,6 +113,12 @@ def test_edit_of_a_gauge_revises_its_calibrations(calibrated, fields, is_revised
     assert list_changed_ranges(calibrated, edited) == expected
 
 
+def test_interval_is_that_of_the_fastest_input():
+    definitions = ("a", '"b"'), ("b", '"T"'), ("c", '"T" + "P"'), ("manual", '"T"')
+    edited = set_formulas(BASE, *(Definition(*each) for each in definitions))
+    assert [get_sensor(edited, name).interval_seconds for name, _ in definitions] == [60, 60, 1, 60]
+
+
 def test_registered_sensor_keeps_its_earlier_entries():
     edited = set_formulas(BASE, Definition("manual", '2 * "P"', 300))
     assert get_sensor(edited, "manual").kind == "weir"

@@ -130,6 +130,20 @@ def test_import_is_atomic(cluster, client, tmp_path):
     )
 
 
+def test_report_of_entries_and_their_formula(cluster, client, tmp_path):
+    sensors = tmp_path / "sensors.csv"
+    sensors.write_text("sensor_id,dam,link,kind,interval_seconds\nW-1,east,,weir,3600\n")
+    run_command("cluster", "add-sensors", cluster.directory, "--sensors", sensors)
+    for hour in (0, 1, 3):
+        client.add_reading("W-1", 0.01 * (hour + 1), timestamp=START + 3600 * hour)
+    client.set_formula("flow", '1.38 * "W-1" ^ 2.5')
+    period = {"start": format_time(START), "end": format_time(START + 4 * 3600)}
+    parameters = period | {"dam": "east", "plot": "flow"}
+    page = client.send_request("GET", "/api/v1/report", parameters).text
+    assert "valid 6;" in page and "not received 2;" in page
+    assert f"{1.38 * 0.04**2.5:.8g}" in page and "<figure>" in page
+
+
 def test_tokens_and_bodies(cluster, client):
     settings = load_client_settings(cluster.directory)
 

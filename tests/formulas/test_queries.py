@@ -296,3 +296,52 @@ def test_extremes(run_with_model):
                 assert sensor.sensor_id in ("linear", "limited", "entered")
 
     run_with_model(check)
+
+
+def test_unavailable_input_withholds_only_its_dependants(run_with_model):
+    async def check(model, node):
+        del node.context.owners["b"]
+        linear, pair = sensors = await node.select_sensors("linear", "pair")
+        request = GatherRequest(group_addresses(sensors), is_partial=True)
+        answers = node.delivery.answers
+        replies, unavailable = await answers.gather_latest(request)
+        assert (list(replies[linear.link]), unavailable) == ([linear.address], {"b"})
+        replies, unavailable = await answers.gather_extremes(request)
+        reports = replies[linear.link]
+        assert reports[linear.address].known and not reports[pair.address].known
+        assert unavailable == (await answers.gather_gaps(request))[1] == {"b"}
+        replies, _ = await answers.gather_sensors(request)
+        assert replies[pair.link][pair.address].age is None
+
+    run_with_model(check)
+
+
+def test_replaced_gauge_brings_its_own_factor():
+    gauge = SensorInfo("P", "dam", "a", "vw", error_bound=0.5)
+    replace = msgspec.structs.replace
+    sensors = [
+        replace(gauge, valid_until=START + 4, attributes=(("G", "10"),)),
+        replace(gauge, link="b", valid_from=START + 4, attributes=(("G", "100"),)),
+        SensorInfo("kPa", "dam", "", "computed", formulas=(Formula('"P".G * "P"', START + 1),)),
+    ]
+
+    async def check():
+        node = EntryNode(sensors)
+        for link, start in ("a", START), ("b", START + 4):
+            block = create_block(0, start, [0.999] * 2, 0.5)
+            await node.write_records(link, [SeriesStart(0, start), block])
+        rows = list_rows(
+            await node.read_table("kPa", columns=["error_bound"]), "state", "value", "error_bound"
+        )
+        assert [row[1:] for row in rows] == [
+            (START + 1, "ok", pytest.approx(9.99), pytest.approx(5)),
+            (START + 2, "undecoded", None, None),
+            (START + 3, "undecoded", None, None),
+            *((START + each, "ok", pytest.approx(99.9), pytest.approx(50)) for each in (4, 5)),
+        ]
+        assert (await node.read_table("kPa", start=START + 2, end=START + 3)).num_rows == 1
+        table = await node.read_table("kPa", grid=FixedGrid(100))
+        [row] = list_rows(table, "min", "mean", "max", "undecoded_count")
+        assert row[2:] == pytest.approx((9.99, 69.93, 99.9, 2))
+
+    asyncio.run(check())

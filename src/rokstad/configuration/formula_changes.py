@@ -188,7 +188,8 @@ def _create_sensors(
         *unregistered, source_id = path
         source = chains[source_id][-1]
         for name in unregistered:
-            chains[name] = [SensorInfo(name, source.dam, "", DEFAULT_KIND, source.position)]
+            sensor = SensorInfo(name, source.dam, "", DEFAULT_KIND, source.position)
+            chains[name] = [replace(sensor, interval_seconds=source.interval_seconds)]
     return added
 
 
@@ -231,7 +232,7 @@ def _apply_definitions(
         sensor = replace(sensor, **{name: text for name, text in texts.items() if text is not None})
     if len(formulas) > MAX_FORMULA_COUNT:
         raise InvalidInputError(f"at most {MAX_FORMULA_COUNT} dated formulas are allowed")
-    if is_new:
+    if is_new or (sensor.interval_seconds == 1 and not sensor.formulas):
         inputs = (chains[name][-1] for name in list_quoted_ids(formulas[-1].expression))
         sensor = replace(sensor, interval_seconds=min(each.interval_seconds for each in inputs))
     validate_sensor(sensor)

@@ -42,8 +42,9 @@ _MAX_SCANNED_READINGS = 4_000_000
 _MIN_SPAN_SECONDS = 6 * HOUR_SECONDS
 # A scan takes less time for this many further seconds than for a further span.
 _MAX_RESCANNED_SECONDS = HOUR_SECONDS
-# With several inputs, two cells of each interval are usually scanned for its extremes.
-_MIN_CELLS_PER_INTERVAL = 4
+# With several inputs, each interval has a few spans that are scanned for its extremes. They are
+# worth finding from the first of these steps on, and hourly cells suffice from the second on.
+_MIN_PRUNED_STEP, _MIN_HOURLY_STEP = 4 * HOUR_SECONDS, 10 * DAY_SECONDS
 
 
 def list_cell_grids(grid: Grid) -> list[Grid]:
@@ -68,8 +69,11 @@ def select_tasks(tasks: Sequence[Task], grid: Grid, cells: Grid) -> tuple[list[T
         if len(inputs := span.piece.inputs) == 1:
             is_useful = cells.step <= DAY_SECONDS
         else:
-            # The archive decodes whole hours, so shorter cells would not save a scan's reads.
-            is_useful = HOUR_SECONDS <= cells.step <= grid.step // _MIN_CELLS_PER_INTERVAL
+            has_hours = grid.step >= _MIN_HOURLY_STEP
+            is_useful = cells is not grid and cells.step == (
+                HOUR_SECONDS if has_hours else ROLLUP_SECONDS
+            )
+            is_useful &= grid.step >= _MIN_PRUNED_STEP
             is_useful &= all(sensor.interval_seconds == 1 for sensor, _ in inputs)
         is_long = reading_count > _MAX_SCANNED_READINGS and span.end - start >= _MIN_SPAN_SECONDS
         is_selected = is_mapped or (is_useful and is_long and cells.step >= ROLLUP_SECONDS)
