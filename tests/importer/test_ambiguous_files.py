@@ -614,3 +614,19 @@ def test_integers_that_have_one_period_each_need_an_option(
 @pytest.mark.parametrize("name", ["Level", "Rain total", "P1", "RH", "Vann (cm)"])
 def test_rising_integers_under_the_name_of_a_quantity_need_no_option(import_series, name):
     assert len(import_series(format_table(f"{name},b", [(7, 1.5), (8, 2.5), (9, 3.5)]))) == 2
+
+
+@pytest.mark.parametrize(
+    ("above", "last", "is_kept"),
+    [
+        ("8714.5", "-3.5", True),
+        ("10.25", "9.75", True),
+        ("10.25", "9.7", False),
+        ("10.5", "9", False),
+    ],
+)
+def test_last_cell_of_a_typed_file_is_kept_if_it_has_its_decimals(
+    import_series, above, last, is_kept
+):
+    (series,) = import_series(f"time,a\n{FIRST},{above}\n{SECOND},{last}")
+    assert series.get(SECOND) == (float(last) if is_kept else None)

@@ -198,14 +198,17 @@ class _TableBuilder:
         """Judge the last cell of a file that does not end with a line break.
 
         A logger ends every line, so its cell must have all the decimals of the numbers above it, or
-        else all their digits. Editors do not, so elsewhere it must be shorter than each of those.
+        else all their digits. Editors do not, so elsewhere it is suspect only with fewer decimals
+        than each of those, or without any if it is shorter than each.
         """
         if not cell:
             return False
         self._flush_batch()
         cells = pa.chunked_array(self._arrays[-1], pa.string())[-SAMPLED_CELLS:].to_pylist()
         if not self.header.logger.is_campbell:
-            return len(cell) < min(map(len, filter(NUMBER_PATTERN.fullmatch, cells)), default=0)
+            measure = _count_decimals if _count_decimals(cell) else len
+            lengths = map(measure, filter(NUMBER_PATTERN.fullmatch, cells))
+            return measure(cell) < min(lengths, default=0)
         numbers = list(filter(_READING_PATTERN.fullmatch, cells))
         if not numbers or not all(map(NUMBER_PATTERN.fullmatch, [cell, *numbers])):
             return True
