@@ -214,10 +214,10 @@ def main() -> None:
                     lambda: client.get_latest(link=sensors[0].link)["value"].drop_null(), 600
                 )
                 ages = []
-                for _ in range(60):
+                for _ in range(min(options.warm_up + 1, 60)):
                     time.sleep(1)
                     ages.append(read_live_age(client))
-            print(f"oldest live reading in the minute before the load: {max(ages)} s")
+            print(f"oldest live reading before the load: {max(ages)} s")
             size = measure_size(cluster.directory)
             time_load("load", cluster, paths)
             size = (measure_size(cluster.directory) - size) / options.nodes

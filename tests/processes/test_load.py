@@ -172,6 +172,14 @@ def test_unknown_sensors_can_be_registered_renamed_or_skipped(run, client, write
     assert read_values(client, "known") == TOA5_READINGS
 
 
+def test_a_registered_sensor_gets_the_interval_of_its_rounds(run, client, write_file):
+    rows = (
+        "1955-03-14 09:10,1.5\n1955-03-21 11:40,2.5\n1955-03-29 08:00,1.5\n1955-04-04 13:05,3.5\n"
+    )
+    run("load", write_file("Date,Standpipe 4\n" + rows), "--register", "east")
+    assert client.get_sensors(dam="east")["interval_seconds"].to_pylist() == [7 * 86_400]
+
+
 def test_registered_ids_that_look_alike_are_two_sensors(run, client, write_file):
     run("load", write_file(format_rows("P-1", 1.5) + "p1,2020-02-01,2.5\n"))
     assert [list(read_values(client, each).values()) for each in ("P-1", "p1")] == [[1.5], [2.5]]

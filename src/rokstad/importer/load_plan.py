@@ -9,16 +9,17 @@ from typing import Any
 
 import numpy as np
 
-from rokstad.delivery.entry_views import SensorReadings, validate_row_count
+from rokstad.arrays import IntArray
+from rokstad.delivery.entry_views import MAX_BATCH_ROWS, SensorReadings, validate_row_count
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.errors import InvalidInputError
-from rokstad.importer.grid import infer_interval_seconds
 from rokstad.importer.recordings import Recordings
 from rokstad.importer.table import MAX_LISTED_NAMES, format_names
-from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.inventory import MAX_ENTRY_INTERVAL_SECONDS, SensorInfo
+from rokstad.storage.coverage import DAY_SECONDS
 
 # The newest readings of a sensor, from which its interval is inferred.
-_INTERVAL_SAMPLE_COUNT = 200
+_INTERVAL_SAMPLES = 200
 # The spellings of common units. Two different ones among these cannot be the same series.
 _UNITS = (
     *("m|meters?|metres?|masl|moh", "cm", "mm", "ft|feet", "in|inch(es)?", "mh2o", "cmh2o"),
@@ -54,14 +55,19 @@ class LoadPlan:
         register: Register,
         report_progress: Callable[[float], None],
     ) -> Iterator[SensorReadings]:
-        """Yield the readings of each sensor in time order, and those of one link together."""
+        """Yield the readings of each sensor in time order.
+
+        The links take turns, a batch at a time: a batch then goes to few links, and the owners of
+        concurrent batches differ.
+        """
         row_count, total_count = 0, sum(self.row_counts[each] for each in sensor_ids)
-
-        def get_sort_key(sensor_id: str) -> tuple[str, str, str]:
+        link_row_counts, sort_keys = Counter[tuple[str, str]](), []
+        for sensor_id in sorted(sensor_ids):
             sensor = register.get(sensor_id, {"dam": "", "link": ""})
-            return sensor["dam"], sensor["link"], sensor_id
-
-        for sensor_id in sorted(sensor_ids, key=get_sort_key):
+            link = sensor["dam"], sensor["link"]
+            sort_keys.append((link_row_counts[link] // MAX_BATCH_ROWS, link, sensor_id))
+            link_row_counts[link] += self.row_counts[sensor_id]
+        for _, _, sensor_id in sorted(sort_keys):
             for seconds, values in self.recordings.iterate_readings(sensor_id, Counter()):
                 yield sensor_id, seconds, values
                 row_count += len(seconds)
@@ -89,29 +95,26 @@ def plan_load(
 ) -> LoadPlan:
     """Read all of `recordings` once, so that two values for a time or a future one are refused."""
     plan, counts = LoadPlan(recordings), Counter[str]()
-    for index, (sensor_id, parts) in enumerate(recordings.sensors.items()):
-        newest_seconds = np.empty(0, np.int64)
+    for index, (sensor_id, parts) in enumerate(recordings.sensors.items(), 1):
+        newest = np.empty(0, np.int64)
         for seconds, _ in recordings.iterate_readings(sensor_id, counts):
-            if not len(seconds):
-                continue
-            if seconds[-1] > latest_second:
-                raise InvalidInputError(
-                    f"{recordings.find_origin(sensor_id, int(seconds[-1]))}: the time "
-                    f"{format_time(int(seconds[-1]))} is in the future; check --timezone, write "
-                    "years before 1969 with four digits, or skip such rows with --end"
-                )
-            plan.row_counts[sensor_id] += len(seconds)
-            plan.start = min(plan.start, int(seconds[0]))
-            plan.end = max(plan.end, int(seconds[-1]))
-            newest_seconds = np.append(newest_seconds, seconds[-_INTERVAL_SAMPLE_COUNT:])
-            newest_seconds = newest_seconds[-_INTERVAL_SAMPLE_COUNT:]
-        if sensor_id in plan.row_counts:
-            unit = max(part.unit for part in parts)
-            interval_seconds = infer_interval_seconds(newest_seconds)
-            plan.sensors[sensor_id] = SensorInfo(
-                sensor_id, "", "", unit or "unknown", unit=unit, interval_seconds=interval_seconds
+            if len(seconds):
+                plan.row_counts[sensor_id] += len(seconds)
+                plan.start = min(plan.start, int(seconds[0]))
+                plan.end = max(plan.end, int(seconds[-1]))
+                newest = np.append(newest, seconds[-_INTERVAL_SAMPLES:])[-_INTERVAL_SAMPLES:]
+        if plan.end > latest_second:
+            raise InvalidInputError(
+                f"{recordings.find_origin(sensor_id, plan.end)}: the time {format_time(plan.end)} "
+                "is in the future; check --timezone, write years before 1969 with four digits, or "
+                "skip such rows with --end"
             )
-        report_progress((index + 1) / len(recordings.sensors))
+        if len(newest):
+            unit, interval = max(part.unit for part in parts), _propose_interval(newest)
+            plan.sensors[sensor_id] = SensorInfo(
+                sensor_id, "", "", unit or "unknown", unit=unit, interval_seconds=interval
+            )
+        report_progress(index / len(recordings.sensors))
     if not plan.sensors:
         raise InvalidInputError("the files have no reading, or none between --start and --end")
     validate_row_count(plan.row_counts.total())
@@ -152,6 +155,14 @@ def describe_unknown_sensors(unknown_ids: Sequence[str], known_ids: Sequence[str
             "  --skip-unknown   loads only the registered ones",
         ]
     )
+
+
+def _propose_interval(seconds: IntArray) -> int:
+    """Return the median step, in whole days if it is that of a round, or 1 if there is none."""
+    step = round(float(np.median(np.diff(seconds)))) if len(seconds) > 1 else 1
+    if step > DAY_SECONDS * 0.8:
+        step = round(step / DAY_SECONDS) * DAY_SECONDS
+    return min(step, MAX_ENTRY_INTERVAL_SECONDS)
 
 
 def _find_unit(unit: str) -> int | None:
