@@ -171,8 +171,9 @@ class DataPlane:
         self._runtime.advance_time(now)
         self._runtime.workers.advance_time()
         self._transfers.advance_time()
-        for link in self._shedder.record_step(now, self._runtime.workers.get_queueing_delay()):
-            self._runtime.events.append(ResignationRequested(link, "overloaded"))
+        if self._shedder.record_step(now, self._runtime.workers.get_queueing_delay()):
+            for link in self._shedder.choose_offers(self._is_late):
+                self._runtime.events.append(ResignationRequested(link, "overloaded"))
         includes_idle = self._idle_timer.poll_expiry()
         self._side_information.advance_time(includes_idle=includes_idle)
         links = list(self._shards if includes_idle else self._active_links)
@@ -228,6 +229,13 @@ class DataPlane:
         runtime, operations = self._runtime, self.start_disk_operations()
         events, runtime.events = runtime.events, []
         return Output(runtime.outbox.drain_frames(), operations, events)
+
+    def _is_late(self, link: str) -> bool:
+        """Return whether the gateway of `link` is connected, and its sensors have no lease."""
+        if (owner := self.get_owner(link)) is None or owner.driver.session is None:
+            return False
+        collector = owner.publisher.owned.collector
+        return collector is None or not collector.has_lease
 
     def _assign_roles(self, link: str, shard: Shard) -> None:
         name, replica_set, config = self._runtime.name, self._placements[link], None

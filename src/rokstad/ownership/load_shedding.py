@@ -2,12 +2,12 @@
 
 A link's beacon must be ready within a second of its tick, so the links of a slow owner stall
 although it has a majority and a lease. But a change of owner costs a claim and the training of its
-models. So a link moves only to a node that has spare time, and to each one at a time.
+models. So a link moves only to a node that has spare time, and to each a few at a time.
 """
 
 import math
 import random
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 # A node is slow in a second in which an input waits this long for its event loop and its worker.
 # That includes a step of the clock. Such a tick gets no beacon.
@@ -24,6 +24,8 @@ _OVERLOAD_SECONDS = 10.0
 # At this interval it offers a share of its links, and accepts one of another node.
 _INTERVAL_SECONDS = 1.0
 _OFFERED_SHARE = 0.25
+# A node that is not busy accepts this many instead, which its workers can train in that time.
+_IDLE_ACCEPTANCE_COUNT = 3
 
 
 class LoadShedder:
@@ -52,11 +54,13 @@ class LoadShedder:
         """Return whether this node takes a link that another one offers."""
         if self._spare_seconds < _MIN_SPARE_SECONDS or self._slow_seconds:
             return False
-        self._spare_seconds = _MIN_SPARE_SECONDS - _INTERVAL_SECONDS
+        seconds = _INTERVAL_SECONDS if self.is_busy else _INTERVAL_SECONDS / _IDLE_ACCEPTANCE_COUNT
+        self._spare_seconds = min(self._spare_seconds, _MIN_SPARE_SECONDS + _INTERVAL_SECONDS)
+        self._spare_seconds -= seconds
         return True
 
-    def record_step(self, now: float, worker_delay_seconds: float) -> list[str]:
-        """Return the links to offer. `now` is the machine's monotonic time."""
+    def record_step(self, now: float, worker_delay_seconds: float) -> bool:
+        """Return whether to offer links. `now` is the machine's monotonic time."""
         step_seconds, self._step_time = max(now - self._step_time, 0.0), now
         delay_seconds = step_seconds + worker_delay_seconds
         step_seconds = min(step_seconds, _MAX_STEP_SECONDS)
@@ -67,7 +71,13 @@ class LoadShedder:
         change = step_seconds if now - self._slow_time < 1 else -step_seconds
         self._slow_seconds = max(self._slow_seconds + change, 0.0)
         if self._slow_seconds < _OVERLOAD_SECONDS:
-            return []
+            return False
         self._slow_seconds = _OVERLOAD_SECONDS - _INTERVAL_SECONDS
+        return True
+
+    def choose_offers(self, is_late: Callable[[str], bool]) -> list[str]:
+        """Return links to offer. A late one takes the most time here, and loses none by moving."""
         # They are random, since some may have no replica with spare time.
-        return self._rng.sample(sorted(self._links), math.ceil(_OFFERED_SHARE * len(self._links)))
+        links = self._rng.sample(sorted(self._links), len(self._links))
+        links.sort(key=is_late, reverse=True)
+        return links[: math.ceil(_OFFERED_SHARE * len(links))]

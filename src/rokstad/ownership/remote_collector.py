@@ -30,6 +30,11 @@ class RemoteCollector:
         self._open_grants, self._beacon_second = request.open_grants, request.second
         remote.submit_request(request, partial(self._store_report, lambda: None))
 
+    @property
+    def has_lease(self) -> bool:
+        """Whether the link's standing grants are in force at the last submitted tick."""
+        return self._open_grants is not None and self._open_grants.lease_end > self.submitted_second
+
     def get_status(self) -> LinkStatus | None:
         return self._status
 
@@ -85,9 +90,8 @@ class RemoteCollector:
         """
         grants, second = self._open_grants, tick.second
         is_in_frame = grants is not None and grants.free_second > second
-        has_lease = grants is not None and grants.lease_end > second
-        if has_lease or second - self._beacon_second >= _MAX_SILENCE_SECONDS:
-            return is_in_frame, not has_lease, False, self._beacon_second
+        if self.has_lease or second - self._beacon_second >= _MAX_SILENCE_SECONDS:
+            return is_in_frame, not self.has_lease, False, self._beacon_second
         return is_in_frame, True, True, self.remote.id
 
     def _store_report(self, on_refresh: Callable[[], None], report: messages.StatusReport) -> None:

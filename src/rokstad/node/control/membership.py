@@ -264,7 +264,6 @@ class Membership:
             owners = self._transfers.defer_transfers(owners)
         if resigned:
             owners = self._pass_links(owners or context.owners, resigned)
-        # They are not repeated after a conflict, since the successors' spare time may have ended.
         shed, context.shed_links = context.shed_links, {}
         if shed := {link: shed[link] for link in shed if context.owners.get(link) == context.name}:
             self._resigned_deadline = time.monotonic() + _RESIGNED_SECONDS
@@ -272,6 +271,8 @@ class Membership:
         if owners is not None and (owners != context.owners or not self._owners_entry.value):
             self._election_inputs = None
             if not await self._write_entry(self._owners_entry, encode_compressed(owners)):
+                # Several overloaded nodes write at once. The next read follows immediately.
+                context.shed_links |= shed
                 return
         context.resigned_links.difference_update(resigned)
 
