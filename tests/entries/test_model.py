@@ -40,6 +40,7 @@ def _use_small_units(monkeypatch):
     monkeypatch.setattr(entry_parts, "MAX_PART_ROWS", 70)
     for module in (entry_parts, entry_reader):
         monkeypatch.setattr(module, "BLOCK_ROWS", 16)
+    monkeypatch.setattr(entry_reader, "_CACHED_ROWS", 64)
     monkeypatch.setattr(writer, "_MAX_INLINE_ROWS", 10)
     monkeypatch.setattr(entry_pages, "_PAGE_ROWS", 300)
     defaults = entry_index.split_runs.__defaults__

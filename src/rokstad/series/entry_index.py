@@ -40,6 +40,7 @@ class EntryIndex:
     def __init__(self, commits: Iterable[Commit] = ()) -> None:
         self.commits: list[Commit] = []
         self.part_keys: list[str] = []
+        self.staged_commit_count = 0
         self._tables: dict[str, IntArray] = {}
         # The indices of the commits, by load id and by request id.
         self._load_indices: dict[str, list[int]] = defaultdict(list)
@@ -173,6 +174,7 @@ class EntryIndex:
                 columns = entries.seconds.tolist(), entries.values.view(np.int64).tolist()
                 for sensor_id, second, bits in zip(ids, *columns, strict=True):
                     rows[sensor_id] += second, second + 1, 1, index, INLINE, bits
+            self.staged_commit_count += bool(commit.parts)
             for key, runs in commit.parts.items():
                 offset, part_index = 0, len(self.part_keys)
                 self.part_keys.append(key)

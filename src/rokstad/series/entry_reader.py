@@ -33,8 +33,8 @@ from rokstad.storage.entry_parts import (
 from rokstad.storage.store import Store
 
 _CACHED_PART_COUNT = 8
-# Up to 64 MB: enough for a block of each weekly load of 20 years.
-_CACHED_BLOCK_COUNT = 1024
+# 64 MB.
+_CACHED_ROWS = 1 << 22
 # The newest or oldest entry is searched for in spans of this length, which then double.
 _FIRST_SEARCH_SECONDS = 3600
 
@@ -56,26 +56,35 @@ class Versions(NamedTuple):
 class _BlockCache:
     """Decodes only the blocks that are needed. Consecutive sensors share those of a short load."""
 
-    def __init__(self, store: Store, link: str, parts: Mapping[str, Part]) -> None:
+    def __init__(self, store: Store, link: str, parts: Mapping[str, Part], load_count: int) -> None:
+        # The cache has room for a window of each load, so the next sensor finds all of them.
+        self._window_rows = window_rows = min(
+            BLOCK_ROWS, max(_CACHED_ROWS >> load_count.bit_length(), 1)
+        )
+
         @lru_cache(_CACHED_PART_COUNT)
         def read_part(key: str) -> PartRows:
             return parts.get(key) or decode_part_rows(store.read_part(link, key))
 
-        self._read_part = read_part
-        self._read_shared_block = lru_cache(_CACHED_BLOCK_COUNT)(
-            lambda k, i: read_part(k).decode_block(i)
-        )
+        @lru_cache(_CACHED_ROWS // window_rows)
+        def read_window(key: str, row: int) -> Entries:
+            block = read_part(key).decode_block(row // BLOCK_ROWS)
+            window = block.select_rows(slice(row % BLOCK_ROWS, row % BLOCK_ROWS + window_rows))
+            return Entries(window.seconds.copy(), window.values.copy())
+
+        self._read_part, self._read_window = read_part, read_window
 
     def read_rows(self, key: str, first_row: int, end_row: int) -> list[Entries]:
-        """Return the rows `[first_row, end_row)` of a part, by block."""
-        blocks = []
-        for row in range(first_row - first_row % BLOCK_ROWS, end_row, BLOCK_ROWS):
-            if first_row <= row and row + BLOCK_ROWS <= end_row:
-                blocks.append(self._read_part(key).decode_block(row // BLOCK_ROWS))
+        """Return the rows `[first_row, end_row)` of a part, as consecutive arrays."""
+        is_short = end_row - first_row < self._window_rows
+        step, selected = self._window_rows if is_short else BLOCK_ROWS, []
+        for row in range(first_row - first_row % step, end_row, step):
+            if is_short:
+                entries = self._read_window(key, row)
             else:
-                rows = slice(max(first_row - row, 0), end_row - row)
-                blocks.append(self._read_shared_block(key, row // BLOCK_ROWS).select_rows(rows))
-        return blocks
+                entries = self._read_part(key).decode_block(row // BLOCK_ROWS)
+            selected.append(entries.select_rows(slice(max(first_row - row, 0), end_row - row)))
+        return selected
 
     def read_range(self, key: str, first_row: int, end_row: int, period: Range) -> Entries:
         """Return those rows of a run whose seconds are in `period`."""
@@ -100,7 +109,7 @@ class EntryReader:
         parts: Mapping[str, Part] | None = None,
     ) -> None:
         self.index, self.revision = index, index.revision if revision is None else revision
-        self._blocks = _BlockCache(store, link, parts or {})
+        self._blocks = _BlockCache(store, link, parts or {}, index.staged_commit_count)
 
     def split_range(self, sensor_id: str, start: int, end: int) -> list[Piece]:
         """Return pieces that cover the sensor's entries within `[start, end)`."""
