@@ -5,11 +5,17 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from rokstad.node.store_identities import find_highest_address
+from rokstad.protocol.inventory import SensorInfo
+from rokstad.protocol.records import SeriesStart
+from rokstad.series.entry_commits import HAS_ENTRIES_RECORD
 from rokstad.storage.archiver import Archiver
 from rokstad.storage.backup import merge_store
 from rokstad.storage.coverage import HOUR_SECONDS
 from rokstad.storage.entry_parts import Entries, encode_parts
 from rokstad.storage.errors import DamagedDataError
+from rokstad.storage.identities import list_identities
+from rokstad.storage.readdressing import readdress_link, transfer_link
 from rokstad.storage.store import Store
 from tests.support.storage import flip_bit
 
@@ -77,3 +83,21 @@ def test_backup_copies_each_part_once_and_reports_damage(directory, tmp_path):
     assert not merge_store(backup, tmp_path / "restored", now=0).damage
     with closing(Store(tmp_path / "restored")) as store:
         assert store.read_chunks(LINK, KEYS) == CHUNKS
+
+
+def test_entries_stay_when_the_addresses_of_their_link_are_reassigned(directory, tmp_path):
+    def create_identities(*sensor_ids):
+        return list_identities([SensorInfo(name, "A", LINK, "weir") for name in sensor_ids])
+
+    def check_store(store):
+        assert store.read_chunks(LINK, KEYS) == CHUNKS
+        assert HAS_ENTRIES_RECORD in store.get_states(LINK).values()
+
+    with closing(Store(directory)) as store, closing(Store(tmp_path / "other")) as other:
+        store.identities.extend_link(LINK, create_identities("b", "a"))
+        store.write({LINK: [HAS_ENTRIES_RECORD, SeriesStart(1, 0)]})
+        other.identities.extend_link(LINK, create_identities("a"))
+        assert transfer_link(store, other, LINK, find_highest_address, 0) == []
+        check_store(other)
+        readdress_link(store, LINK, create_identities("a"), find_highest_address, 0)
+        check_store(store)
