@@ -166,6 +166,8 @@ def run_entry_seed(seed):
         cluster.wait_for_convergence()
         validate_history(cluster.history)
         read_count = len(history.reads)
+        # A node that was elected falsely may not have learned of its successor yet.
+        cluster.wait_until(lambda: len(cluster.list_serving_nodes()) == 1)
         [owner] = cluster.list_serving_nodes()
         owner.start_client(owner.read_entries(history))
         cluster.wait_until(lambda: len(history.reads) > read_count)
