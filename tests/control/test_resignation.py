@@ -59,18 +59,24 @@ def test_shed_link_goes_to_the_replica_that_accepted_it():
         for name in configuration.nodes
     }
 
+    def send_message(peer, channel, payload):
+        for call in contexts[peer].transport.register_message_handler.call_args_list:
+            if call.args[0] == channel:
+                call.args[1]("", payload)
+
     async def shed_link():
         memberships = []
         for lease_id, (name, context) in enumerate(contexts.items(), 1):
             context.name, context.transport.refusal_times, context.shed_links = name, {}, {}
+            context.transport.send_message = send_message
             memberships.append(Membership(context, etcd, Mock(lease_id=lease_id)))
         for membership in 3 * memberships:
             await membership.refresh_state()
-        owner = context.owners["link-0"]
-        successor = max(contexts.keys() - {owner})
-        contexts[owner].shed_links["link-0"] = successor
-        for membership in 3 * memberships:
-            await membership.refresh_state()
-        assert [each.owners["link-0"] for each in contexts.values()] == [successor] * 3
+        # The first owner is the coordinator, which writes the moves of the others too.
+        for successor in reversed(contexts):
+            contexts[context.owners["link-0"]].shed_links["link-0"] = successor
+            for membership in 3 * memberships:
+                await membership.refresh_state()
+            assert [each.owners["link-0"] for each in contexts.values()] == [successor] * 3
 
     asyncio.run(shed_link())

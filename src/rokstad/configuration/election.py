@@ -8,6 +8,8 @@ from rokstad.configuration.placement import LinkGroup, weigh_link
 
 # A change of owner costs a model reload, so only nodes this far above the mean give up links.
 _LOAD_TOLERANCE = 1.15
+# A node that has kept fewer links counts as this much slower: a fault may have taken the others.
+_MAX_WEIGHT = 4
 
 
 def elect_owners(
@@ -31,7 +33,7 @@ def elect_owners(
     weights = {node: mean_load / max(loads[node], 1) for node in limited_nodes}
 
     def weigh_load(node: str) -> float:
-        return (loads[node] + 1) * max(weights.get(node, 1), 1)
+        return (loads[node] + 1) * min(max(weights.get(node, 1), 1), _MAX_WEIGHT)
 
     for group in groups:
         for link in (link for link in group.links if link not in elected):

@@ -22,6 +22,10 @@ from rokstad.node.etcd.lease import LEASE_TTL_SECONDS, RENEWAL_SECONDS, Lease, R
 from rokstad.ownership.ownership_transfers import OwnershipTransfers
 from rokstad.processes import run_concurrently, wait_for_event
 
+# By link: the owner that gives it up, and its successor.
+_Moves = dict[str, tuple[str, str]]
+
+_MOVE_LINKS = OneWayCall("membership.move_links", _Moves)
 _REFRESH = OneWayCall("membership.refresh", type(None))
 PING = Call("membership.ping", type(None), type(None))
 # The interval between the coordinator's reads of the state in etcd.
@@ -45,6 +49,8 @@ _REBALANCE_SECONDS = 5.0
 _PING_TIMEOUT_SECONDS = LEASE_TTL_SECONDS - RENEWAL_SECONDS
 # A node's key has a value for this long after it resigned a link. Rebalancing avoids such nodes.
 _RESIGNED_SECONDS = 600.0
+# Its value if it has only shed links, which shows no fault.
+_SHED_VALUE = b"shed"
 
 _logger = structlog.get_logger()
 
@@ -65,7 +71,9 @@ class Membership:
         self._election_inputs: object = None
         # The start of the last read that showed this node as live, with its lease and version.
         self._live_read: Renewal | None = None
-        self._fast_poll_deadline = self._resigned_deadline = 0.0
+        self._fast_poll_deadline = self._resigned_deadline = self._shed_deadline = 0.0
+        # The moves that the next write of the owners is to include.
+        self._moves: _Moves = {}
         self._rebalance_deadline = 0.0
         self._resignation_count = 0
         self._is_pinging = False
@@ -75,6 +83,7 @@ class Membership:
         self._refresh, self._slow_read = asyncio.Event(), asyncio.Event()
         PING.register_handler(context.transport, lambda _: asyncio.sleep(0))
         _REFRESH.register_handler(context.transport, lambda _: self._refresh.set())
+        _MOVE_LINKS.register_handler(context.transport, self._receive_moves)
         context.transport.add_disconnect_listener(self._handle_disconnect)
         lease.on_version_change = self._handle_version_change
 
@@ -121,6 +130,7 @@ class Membership:
                 # Their causes may end with the outage. Owners repeat those that remain valid.
                 self._context.resigned_links.clear()
                 self._context.shed_links.clear()
+                self._moves.clear()
                 self._fast_poll_deadline = time.monotonic() + _FAST_POLL_DURATION_SECONDS
             await self._wait_until_read_due()
 
@@ -248,8 +258,9 @@ class Membership:
         name, lease_id = self._context.name, self._lease.lease_id
         entry = self._nodes.get(name, EtcdEntry(NODE_PREFIX + name.encode()))
         # Each resignation changes the value, so `mod_revision` orders nodes by their latest one.
-        has_resigned = time.monotonic() < self._resigned_deadline
-        value = b"resigned %d" % self._resignation_count if has_resigned else b""
+        value = _SHED_VALUE if time.monotonic() < self._shed_deadline else b""
+        if time.monotonic() < self._resigned_deadline:
+            value = b"resigned %d" % self._resignation_count
         if lease_id is not None and (entry.lease, entry.value) != (lease_id, value):
             await self._write_entry(entry, value, lease_id)
 
@@ -262,17 +273,27 @@ class Membership:
         owners = self._elect_owners() if self.is_coordinator() else None
         if owners is not None:
             owners = self._transfers.defer_transfers(owners)
-        if resigned:
-            owners = self._pass_links(owners or context.owners, resigned)
-        shed, context.shed_links = context.shed_links, {}
-        if shed := {link: shed[link] for link in shed if context.owners.get(link) == context.name}:
-            self._resigned_deadline = time.monotonic() + _RESIGNED_SECONDS
-            owners = {**(owners or context.owners), **shed}
+        moves = {
+            link: (context.name, successor)
+            for link, successor in self._choose_successors(
+                owners or context.owners, resigned
+            ).items()
+        }
+        if moves and self._coordinator and not self.is_coordinator():
+            # With many writers of one key, the slowest node would lose every race.
+            _MOVE_LINKS.send_message(context.transport, self._coordinator, moves)
+        moves, self._moves = self._moves | moves, {}
+        # A resignation must also succeed without a connection to the coordinator.
+        if moves and (resigned or self.is_coordinator()):
+            owners = {**(owners or context.owners)} | {
+                link: successor
+                for link, (owner, successor) in moves.items()
+                if context.owners.get(link) == owner
+            }
         if owners is not None and (owners != context.owners or not self._owners_entry.value):
             self._election_inputs = None
             if not await self._write_entry(self._owners_entry, encode_compressed(owners)):
-                # Several overloaded nodes write at once. The next read follows immediately.
-                context.shed_links |= shed
+                self._moves = moves | self._moves
                 return
         context.resigned_links.difference_update(resigned)
 
@@ -297,8 +318,7 @@ class Membership:
             return None
         self._election_inputs = inputs
         planned = self._transfers.get_planned_owners()
-        limited_nodes = [name for name, entry in self._nodes.items() if entry.value]
-        groups = self.get_groups()
+        groups, limited_nodes = self.get_groups(), self._list_limited_nodes()
         owners = elect_owners(configuration, groups, planned, context.live_nodes, limited_nodes)
         if now < self._rebalance_deadline:
             return owners
@@ -314,21 +334,37 @@ class Membership:
             return owners
         return rebalance_owners(configuration, groups, owners, stable_nodes)
 
-    def _pass_links(self, owners: Mapping[str, str], links: set[str]) -> Mapping[str, str]:
+    def _receive_moves(self, moves: _Moves) -> None:
+        self._moves |= moves
+        self._refresh.set()
+
+    def _choose_successors(self, owners: Mapping[str, str], resigned: set[str]) -> dict[str, str]:
+        """Return the next owner of each link that this node has shed or `resigned`."""
+        shed, self._context.shed_links = self._context.shed_links, {}
+        if shed:
+            self._shed_deadline = time.monotonic() + _RESIGNED_SECONDS
+        return shed | self._pass_links(owners, resigned) if resigned else shed
+
+    def _list_limited_nodes(self) -> list[str]:
+        return [name for name, entry in self._nodes.items() if entry.value]
+
+    def _pass_links(self, owners: Mapping[str, str], links: set[str]) -> dict[str, str]:
         context = self._context
         self._resigned_deadline = time.monotonic() + _RESIGNED_SECONDS
         self._resignation_count += 1
         others = context.live_nodes - {context.name}
         # Two nodes with the same fault must not pass a link back and forth.
-        preferred = {name for name in others if not self._nodes[name].value}
+        preferred = {name for name in others if self._nodes[name].value in (b"", _SHED_VALUE)}
         successors = {
             link: min(candidates, key=lambda name: self._nodes[name].mod_revision)
             for link in links & context.configuration.placements.keys()
             if (candidates := others & set(context.configuration.placements[link].owner_candidates))
         }
-        successors |= elect_owners(context.configuration, self.get_groups(), owners, preferred)
+        successors |= elect_owners(
+            context.configuration, self.get_groups(), owners, preferred, self._list_limited_nodes()
+        )
         _logger.warning("links_resigned", links=sorted(links))
-        return {**owners, **{link: successors[link] for link in links & successors.keys()}}
+        return {link: successors[link] for link in links & successors.keys()}
 
     async def _write_entry(self, entry: EtcdEntry, value: bytes, lease_id: int = 0) -> bool:
         is_written = await self._etcd.compare_and_put(entry, value, lease_id=lease_id)
