@@ -44,7 +44,8 @@ _MAX_REGISTRATION_SECONDS = 15.0
 # A node gets links from live owners only after it has been live for this long. By then, links
 # have caught up with the outage, which another change of owner would prolong.
 _STABLE_SECONDS = 300.0
-_REBALANCE_SECONDS = 5.0
+# A node gets one group of links at this interval, so a site that returns has its share in minutes.
+_REBALANCE_SECONDS = 2.0
 # The shortest silence that can also let a lease expire.
 _PING_TIMEOUT_SECONDS = LEASE_TTL_SECONDS - RENEWAL_SECONDS
 # A node's key has a value for this long after it resigned a link. Rebalancing avoids such nodes.
