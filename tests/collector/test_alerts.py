@@ -87,3 +87,20 @@ def test_persistence_time_is_decided_ahead_of_a_backlog():
     second = event["recorded_at"].timestamp()
     assert event["sensor_id"] == "s2" and second <= run.start + 1800 + 180
     assert backlogs[second] > 20_000
+
+
+def test_only_alerts_end_after_the_alert_time():
+    values, seconds = create_values(60, 500), 200 + 13 * np.arange(20)
+    values[seconds, range(20)] += 900
+    run, late_packets = start_run(values).run_until(150), []
+
+    def record_late_packets(packets):
+        late_packets.extend(
+            each for each in packets if each.time_us > run.collector.get_alert_time()
+        )
+        return packets
+
+    run.transform_arrivals = record_late_packets
+    alert_count = run.run_until(500).counters["alert_packets"]
+    # An alert can also take the place of a block in its sensor's own slot.
+    assert 15 <= len(late_packets) <= alert_count <= len(late_packets) + 3

@@ -284,6 +284,11 @@ class LinkCollector:
         """Return what the beacons so far leave in force."""
         return self.scheduler.get_open_grants(self._rate_revision)
 
+    def get_alert_time(self) -> int:
+        """Return the timestamp in µs at which this second's alert cells start, or UNBOUNDED."""
+        starts = self._layout.list_alert_starts(self.second)
+        return starts[0] + round(self._matcher.offset_us) if starts else UNBOUNDED
+
     def get_status(self) -> LinkStatus:
         """Return the link's health. The backlog counts readings older than `max_age`."""
         status = self._statistics.get_status(

@@ -111,6 +111,7 @@ class CollectorHost:
             collector.list_duplicate_addresses(),
             collector.get_open_grants(),
             collector.empty_slot_count,
+            collector.get_alert_time(),
         )
 
     def _execute_request(self, object_id: int, request: messages.Request) -> messages.Result:

@@ -1,5 +1,6 @@
 """The node's handle of a `LinkCollector` in a worker process."""
 
+import math
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
@@ -28,6 +29,7 @@ class RemoteCollector:
         self._duplicate_addresses: list[int] = []
         self._urgent_starts: dict[int, int] = {}
         self._open_grants, self._beacon_second = request.open_grants, request.second
+        self._alert_time_us = math.inf
         remote.submit_request(request, partial(self._store_report, lambda: None))
 
     @property
@@ -75,12 +77,16 @@ class RemoteCollector:
 
         def handle_result(result: messages.TickResult) -> None:
             self._duplicate_addresses = result.duplicate_addresses
-            self._open_grants = result.open_grants
+            self._open_grants, self._alert_time_us = result.open_grants, result.alert_time_us
             self._beacon_second = tick.second if result.beacons else self._beacon_second
             on_result(result)
 
         self.submitted_second = tick.second
-        self.remote.submit_tick(QueuedTick(tick, deadline, self._rank_tick(tick)), handle_result)
+        has_alert = any(each.time_us > self._alert_time_us for each in tick.arrivals)
+        # The ticks of a backlog and of an accelerated radio have no finite deadline.
+        may_wait = math.isfinite(deadline) and not (has_alert or self._urgent_starts)
+        rank = not (has_alert and deadline > -math.inf), *self._rank_tick(tick)
+        self.remote.submit_tick(QueuedTick(tick, deadline, rank, may_wait), handle_result)
 
     def _rank_tick(self, tick: Tick) -> tuple[int, ...]:
         """Links that are free to transmit go first, and of those the ones with a lease.

@@ -119,7 +119,8 @@ class TickResult(_Message):
     """A collector's `Step`, and its state after it.
 
     `records` are in the form that replicas store. They lack `overwritten`, the ranges that sensors
-    no longer hold. `is_urgent` says that they must not wait for a batch.
+    no longer hold. `is_urgent` says that they must not wait for a batch. A packet of the next tick
+    that ends after `alert_time_us` may be an alert.
     """
 
     records: list[PackedRecord]
@@ -129,6 +130,7 @@ class TickResult(_Message):
     duplicate_addresses: list[int]
     open_grants: OpenGrants
     empty_slot_count: int
+    alert_time_us: int
 
 
 class StatusReport(_Message):

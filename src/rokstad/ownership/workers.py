@@ -16,11 +16,17 @@ import msgspec
 from rokstad.errors import DECODE_ERRORS
 from rokstad.ownership import worker_messages as messages
 from rokstad.replication.messages import Tick
-from rokstad.replication.timers import Clock
+from rokstad.replication.timers import BATCH_DELAY_SECONDS, Clock
 from rokstad.storage.coverage import MIN_SECOND
 
-# A process costs memory, so another one starts only when each has at least this many sensors.
-_MIN_SENSORS_PER_WORKER = 1500
+# A process costs memory, and fills the caches anew in each second. So another one starts only when
+# each has at least this many sensors.
+_MIN_SENSORS_PER_WORKER = 4000
+# Each wakeup finds the caches cold, which costs as much as a few ticks. So an idle worker's ticks
+# wait for those of its other links: for `BATCH_DELAY_SECONDS`, and until there are this many.
+_MAX_WAITING_TICKS = 32
+# A link's next tick is expected between these times after its last one, by the steps of the clock.
+_MIN_TICK_INTERVAL_SECONDS, _MAX_TICK_INTERVAL_SECONDS = 0.75, 1.25
 # A request without a callback waits this long for one that wakes the worker anyway.
 _MAX_DEFERRAL_SECONDS = 2.0
 # A worker with this many unsent requests gets no further one that it can do without.
@@ -35,6 +41,8 @@ class QueuedTick(NamedTuple):
     tick: Tick
     deadline: float
     rank: tuple[int, ...]
+    # Whether it may wait for the ticks of other links.
+    may_wait: bool
 
 
 @dataclass(eq=False)
@@ -52,6 +60,8 @@ class RemoteObject:
     is_closed: bool = False
     # See `LinkTick`.
     confirmed_second: int = MIN_SECOND
+    # When its last tick was submitted.
+    tick_time: float = -math.inf
 
     def submit_request(
         self, request: messages.Request, on_result: Callable[[Any], None] | None = None
@@ -146,8 +156,19 @@ class Worker:
         queued: QueuedTick,
         on_result: Callable[[messages.TickResult], None],
     ) -> None:
-        now = self.send_deadline = self._clock.now
+        now = target.tick_time = self._clock.now
         self._ticks.append((_PendingRequest(target, on_result, now), queued))
+        may_wait = queued.may_wait and not self._pending and len(self._ticks) < _MAX_WAITING_TICKS
+        deadline = now + BATCH_DELAY_SECONDS if may_wait and self._expects_tick() else now
+        self.send_deadline = min(self.send_deadline, deadline)
+
+    def _expects_tick(self) -> bool:
+        """Return whether a link that runs in real time has yet to submit this second's tick."""
+        now = self._clock.now
+        return any(
+            _MIN_TICK_INTERVAL_SECONDS < now - each.tick_time < _MAX_TICK_INTERVAL_SECONDS
+            for each in self.objects.values()
+        )
 
     def drain_frame(self) -> bytes | None:
         """Return the next round if the worker is idle."""
@@ -157,9 +178,12 @@ class Worker:
         for pending, request in self._requests:
             self._pending.append(pending)
             requests.append(request)
-        for pending, (tick, deadline, _) in sorted(self._ticks, key=lambda each: each[1].rank):
-            if not (target := pending.target).is_closed:
-                self._pending.append(pending)
+        self._ticks.sort(key=lambda each: each[1].rank)
+        for (target, on_result, submit_time), (tick, deadline, _, _) in self._ticks:
+            if not target.is_closed:
+                # The wait for other ticks is no sign of an overload.
+                due_time = max(submit_time, self.send_deadline)
+                self._pending.append(_PendingRequest(target, on_result, due_time))
                 seconds = deadline - self._clock.now
                 ticks.append(messages.LinkTick(target.id, tick, seconds, target.confirmed_second))
         self._requests, self._ticks = [], []
