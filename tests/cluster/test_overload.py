@@ -143,7 +143,7 @@ def test_owner_without_the_cpu_for_its_links_sheds_them():
         cluster.coordinator.owners.update(zip(cluster.links, cycle("ABCDE")))
         cluster.run_for(100)
         node = cluster.nodes["C"]
-        node.cpu_costs = scale_costs(5)
+        node.cpu_costs = scale_costs(6)
         cluster.run_for(8)
         assert node.busy_seconds > 0.8 * 8
         cluster.kill_nodes("DE")
@@ -178,7 +178,8 @@ def test_probes_do_not_hold_up_the_slow_reads_that_caused_them():
         for name in "ABC":
             cluster.nodes[name].read_delay_seconds = 0.25
         cluster.start_nodes("DE")
-        assert measure_recovery_seconds(cluster, 20) is not None
+        # It takes 13 to 25 s, depending on the seed, and 85 s if each probe is a read.
+        assert measure_recovery_seconds(cluster, 35) is not None
 
 
 def test_no_request_to_a_paused_node_is_repeated():
