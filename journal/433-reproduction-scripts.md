@@ -44,14 +44,3 @@ Of the files that [305](305-design-review.md) wanted deleted for streams and inc
 | `series/recoveries.py` beside the late uploads | With one rule, an imported `LostRange` would hide delivered readings. |
 | The log entry that tells a scheduled retirement | A recorded flag needs the same code as a migration. Without it, a slow clock reopens a sealed end. |
 | The probe of a removed node's port | Every removal would need `--stopped`. |
-
-## Known issues that became limits
-| Row | Page | Why it is no bug of ours |
-|---|---|---|
-| A flash is restored within one radio outage | `flash.md` | The restore has overwritten the only record. |
-| Cut-off disks of an earlier, smaller cluster | `replication.md` | Nothing on them names another node. |
-| A C sensor's flash of 0.2.0 under another file | `upgrade.md` | That release wrote no label. |
-| An HTTP/1.0 client half-closes | `api.md` | asyncio's TLS layer stops writing at a FIN, even while reading is paused. The client gets a reset, and no short result. |
-| etcd behind a slow resolver | `operations.md` | etcd's own timeout, after [three attempts](bugs/N247-etcd-behind-a-slow-resolver.md). |
-
-Their expected failures stay.
