@@ -230,8 +230,8 @@ async def test_critical_limits_of_a_calibration_reach_its_gauge_and_follow_its_f
     [
         ('2 * "p" + 1', ""),
         ('1e-7 * "p" ^ 2 + 0.1 * "p"', ""),
-        ('abs("p")', "up to 62 s after the sample"),
-        ('"p" - "baro"', "up to 62 s after the sample"),
+        ('abs("p")', "up to 65 s after the sample"),
+        ('"p" - "baro"', "up to 65 s after the sample"),
         ('2 * "level"', "when an input is entered"),
     ],
 )

@@ -170,7 +170,7 @@ def test_gateway_less_link_raises_no_alarm_of_a_radio(run):
 
 def test_setting_a_limit_states_its_delay_unless_the_gauge_reports_it(run):
     assert run.delays["pressure"] is run.delays["flow"] is None
-    assert "up to 12 s after the sample" in run.delays["compensated"][0]
+    assert "up to 15 s after the sample" in run.delays["compensated"][0]
     options = "--sensor=compensated", "--low-low=-200", f"--cluster={run.cluster.directory}"
     output = run_command("alarm", "rule", "set", "compensated", *options, "--dry-run").stdout
     assert "an edge collector cannot warn of it" in " ".join(output.split())

@@ -22,7 +22,7 @@ from rokstad.delivery.messages import EntryBlock, LinkDelta, LinkPoll
 from rokstad.delivery.times import MAX_SECOND, MIN_SECOND
 from rokstad.formulas.register import Piece, get_formula_index
 from rokstad.formulas.rows import EMPTY_ROWS, Rows
-from rokstad.protocol.inventory import SensorInfo, has_radio
+from rokstad.protocol.inventory import SensorInfo, has_radio, is_radio_link
 from rokstad.protocol.ranges import Range, add_range
 from rokstad.protocol.records import Block
 from rokstad.series.register import has_end
@@ -89,6 +89,8 @@ class _Link:
     polled: IntArray
     # Whether no answer has come since a position was last changed by anything but an answer.
     has_moved: bool = True
+    # Whether the last poll has asked for the inputs as selected sensors.
+    is_shared: bool = False
     inputs: dict[int, _Input] = field(default_factory=dict)
     # The inputs whose element of `polled` may have to change.
     outdated: set[_Input] = field(default_factory=set)
@@ -145,25 +147,38 @@ class ComputedStream:
             series.position = series.scanned_end = max(position, MIN_SECOND)
             self._select_piece(series)
 
-    def add_inputs(self, link: str, poll: LinkPoll) -> None:
-        """Add the positions of the inputs on `link` to `poll`."""
+    def add_inputs(self, link: str, poll: LinkPoll, positions: IntArray | None = None) -> None:
+        """Add the positions of the inputs on `link` to `poll`, unless its `positions` have them."""
         if (state := self.links.get(link)) is None:
             return
         state.outdated = {each for each in state.outdated if self._update_position(state, each)}
         if state.has_moved:
             poll.known_version = None
+        # A stream of both the gauges and their calibrations gets each block once.
+        state.is_shared = (
+            positions is not None
+            and is_radio_link(link)
+            and not (state.ending_addresses or self._unresolved)
+            and not ((state.polled != positions) & (state.polled < MAX_SECOND)).any()
+        )
+        if state.is_shared:
+            return
         poll.input_positions = pack_symbols(state.polled)
         poll.ending_inputs = state.ending_addresses.copy()
 
     def apply_inputs(self, link: str, delta: LinkDelta) -> None:
-        """Take the answer to the input positions of the outstanding poll of `link`."""
-        state, chunks = self.links[link], defaultdict[int, list[Chunk]](list)
+        """Take the answer to the outstanding poll of `link`."""
+        if (state := self.links.get(link)) is None:
+            return
+        chunks = defaultdict[int, list[Chunk]](list)
+        delta = delta if state.is_shared else delta.inputs or LinkDelta()
         state.waiting, state.has_moved, polled = delta.waiting, False, state.polled.data
         records: list[EntryBlock | Block] = [*delta.entries, *delta.blocks]
         for record in records:
-            chunks[record.stream_id].append(Chunk(state.inputs[record.stream_id].sensor, record))
+            if polled[address := record.stream_id] < MAX_SECOND:
+                chunks[address].append(Chunk(state.inputs[address].sensor, record))
         for error in sorted(delta.time_errors, key=attrgetter("start")):
-            for chunk in chunks[error.stream_id]:
+            for chunk in chunks.get(error.stream_id, ()):
                 chunk.time_errors = [*chunk.time_errors, error]
         if self._unresolved:
             addresses = (state.polled == LATEST).nonzero()[0].tolist()
@@ -172,8 +187,8 @@ class ComputedStream:
         for address, added in chunks.items():
             if (position := polled[address]) != LATEST:
                 end = added[-1].record.end
-                self._add_chunks(state.inputs[address], (position, end), added)
-                state.outdated.add(state.inputs[address])
+                if not self._add_chunks(state.inputs[address], (position, end), added):
+                    state.outdated.add(state.inputs[address])
                 polled[address] = end
 
     def resolve_inputs(
@@ -252,7 +267,7 @@ class ComputedStream:
         return {
             reader.series: reader.series.scanned_end
             for link in self.links.values()
-            for address in link.waiting
+            for address in link.waiting.keys() & link.inputs.keys()
             for reader in link.inputs[address].readers
             if link.polled[address] == reader.end <= reader.series.scanned_end
         }
@@ -346,18 +361,23 @@ class ComputedStream:
             state.ending_addresses.discard(address)
         return len(ends) > 1
 
-    def _add_chunks(self, source: _Input, seconds: Range, chunks: list[Chunk]) -> None:
-        """Pass `chunks`, which have all rows of `seconds`, to the readers that they continue."""
-        start, end = seconds
+    def _add_chunks(self, source: _Input, seconds: Range, chunks: list[Chunk]) -> bool:
+        """Pass `chunks`, which have all rows of `seconds`, to the readers that they continue.
+
+        Return whether all readers of `source` then ask for the rows after those.
+        """
+        (start, end), is_continued = seconds, True
         source.answered_end = end
         for reader in source.readers:
-            if start <= reader.end < min(end, reader.pause_second):
-                reader.chunks += [
-                    each for each in chunks if each.record.end > reader.end and each.record.payload
-                ]
+            if start <= (previous := reader.end) < end and previous < reader.pause_second:
+                for chunk in chunks:
+                    if chunk.record.end > previous and chunk.record.payload:
+                        reader.chunks.append(chunk)
                 reader.end, series = end, reader.series
-                if self._get_input_end(series) > series.scanned_end:
+                if previous <= series.scanned_end < min(map(_get_end, series.readers)):
                     self._ready[series] = None
+            is_continued &= reader.end == end < reader.pause_second
+        return is_continued
 
     def _advance_series(self, series: ComputedSeries, end: int) -> None:
         series.scanned_end = end

@@ -7,7 +7,7 @@ would cost more than its rows do.
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from itertools import accumulate, chain, pairwise
+from itertools import accumulate, pairwise
 from typing import Any, NamedTuple, cast
 
 import numpy as np
@@ -159,14 +159,17 @@ def _compute_dense(
     counts = [each.end - each.start for each in tasks]
     offsets, inputs = list(accumulate(counts, initial=0)), []
     indices = np.arange(offsets[-1])
-    for column in zip(*located, strict=True):
-        parts = list(chain.from_iterable(column))
-        inputs.append(source.select_rows(_list_indices(parts[::2], parts[1::2])))
+    parts = [each for column in zip(*located, strict=True) for task in column for each in task]
+    seconds, values, bounds, states, _ = source.select_rows(_list_indices(parts[::2], parts[1::2]))
+    for first in range(0, seconds.size, indices.size):
+        part = slice(first, first + indices.size)
+        own_bounds = bounds[part] if isinstance(bounds, np.ndarray) else bounds
+        inputs.append(Rows(indices, values[part], own_bounds, states[part]))
     constants = repeat_constants([each.piece for each in tasks], counts)
     piece = tasks[0].piece._replace(constants=cast(Any, constants))
-    numbered = [each._replace(seconds=indices) for each in inputs]
-    rows = compute_rows(piece, numbered, 0, indices.size, has_bounds=has_bounds)
-    seconds, (_, values, bounds, states, _) = inputs[0].seconds, rows
+    _, values, bounds, states, _ = compute_rows(
+        piece, inputs, 0, indices.size, has_bounds=has_bounds
+    )
     has_invalid = INVALID in states
     for first, last in pairwise(offsets):
         part = slice(first, last)

@@ -117,7 +117,7 @@ class OrderedStream:
             self._latest_addresses[link] = (seconds == LATEST).nonzero()[0].tolist()
             poll.positions = pack_symbols(seconds)
             poll.superseded = self._positions.superseded[link].copy()
-        self._computed.add_inputs(link, poll)
+        self._computed.add_inputs(link, poll, seconds)
         return poll
 
     def apply_deltas(
@@ -132,8 +132,7 @@ class OrderedStream:
             sensors, self._entry_revisions[link] = self.catalog.links[link], delta.entry_revision
             if delta.changes:
                 self._announce_entries(link, delta.changes)
-            if delta.inputs:
-                self._computed.apply_inputs(link, delta.inputs)
+            self._computed.apply_inputs(link, delta)
             for each in delta.time_errors:
                 sensor_id = sensors[each.stream_id].sensor_id
                 insort(ranges.setdefault(sensor_id, []), each, key=attrgetter("start"))

@@ -28,8 +28,9 @@ _BATCH_ROWS = 32_768
 # Longer than the tick of a link, so that a live link answers before the wait ends.
 _POLL_WAIT_SECONDS = 1.5
 # The period of deferrable polls.
-DEFERRAL_SECONDS = 2
-_POLL_TIMEOUT_SECONDS = 4.0
+DEFERRAL_SECONDS = 5
+# The time that an owner has after the wait.
+_POLL_TIMEOUT_SECONDS = 2.5
 # The owners and then the replicas can time out before the client leaves a silent stream.
 _RESOLUTION_TIMEOUT_SECONDS = 1.5
 # A batch's cursor costs more with each position, so a wide stream waits longer for its last owner.
@@ -194,9 +195,10 @@ class OwnerPoller:
         return -time.monotonic() % DEFERRAL_SECONDS if self._is_deferrable else _POLL_WAIT_SECONDS
 
     async def _poll_node(self, node: str, request: PollRequest) -> dict[str, LinkDelta]:
+        timeout_seconds = max(request.wait_seconds, _POLL_WAIT_SECONDS) + _POLL_TIMEOUT_SECONDS
         try:
             return await calls.POLL.send_request(
-                self._context.transport, node, request, _POLL_TIMEOUT_SECONDS
+                self._context.transport, node, request, timeout_seconds
             )
         except UnavailableError:
             return {}

@@ -78,7 +78,7 @@ class InputFollower:
             self._versions[link] = None if delta.has_more else delta.version
             self.entry_revisions[link] = delta.entry_revision
             self._early_sequences[link] = delta.early_sequence
-            stream.apply_inputs(link, delta.inputs or LinkDelta())
+            stream.apply_inputs(link, delta)
             for record in delta.early_records:
                 early += [(each, record) for each in stream.list_readers(link, record.stream_id)]
         return changed, early
@@ -121,7 +121,8 @@ class SeriesFeed(ReadingFeed):
             if all((link, poll.input_positions) in empty_polls for link, poll in polls.items()):
                 return runs
             for link, delta in (await self._send_polls(polls)).items():
-                stream.apply_inputs(link, inputs := delta.inputs or LinkDelta())
+                stream.apply_inputs(link, delta)
+                inputs = delta.inputs or LinkDelta()
                 if not (inputs.blocks or inputs.entries or inputs.has_more):
                     empty_polls.add((link, polls[link].input_positions))
 
