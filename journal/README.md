@@ -184,6 +184,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 137: [Planning by simulation](137-planning.md)
 - 224: [The room on a planned link](224-room-in-a-plan.md)
 - 400: [Import maps columns, and refuses what is ambiguous](400-import-column-mapping.md)
+- 455: [Parsing recordings in chunks](455-parsing-in-chunks.md)
+- 456: [The load command, and where its time goes](456-load-pipeline.md)
 
 ## Tests, layout and builds
 
