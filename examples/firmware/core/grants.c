@@ -4,6 +4,8 @@
 #define SAME_POSITION_CODE 6
 /* The code in place of a kind that sets the tag lengths. */
 #define CODE_TAG_BITS 14
+/* The order of the codes of a beacon's first range. */
+#define FIRST_RANGE_ORDER 6
 /* The size of the longest trailer. */
 #define MAX_TRAILER_BYTES 3
 /* The length of the longest block, whatever the block length. */
@@ -125,13 +127,22 @@ static void read_block_range(GrantReader *reader) {
     int64_t max_length = select_min(8 * length, MAX_BLOCK_SECONDS);
     grant->end = reader->boundary;
     if (grant->terms.has_range) {
+        int order = reader->range_length ? 0 : FIRST_RANGE_ORDER;
         if (reader->range_length) {
-            grant->end = reader->range_end;
-            length = grant->terms.length ? grant->terms.length : reader->range_length;
+            int64_t half = length / 2;
+            int64_t distance =
+                compute_modulo(reader->boundary - reader->range_boundary + half, length) - half;
+            grant->end =
+                reader->range_end + divide_floor(distance * reader->range_length + half, length);
+            length = reader->range_length;
         }
-        reader->range_end = grant->end += read_signed(bits, 1);
-        length = validate_field(bits, length + read_signed(bits, 0), 1, (int32_t)max_length);
-        reader->range_length = reader->recent[0].length = (int32_t)length;
+        if (read_unsigned(bits, 1)) {
+            grant->end += read_signed(bits, order);
+            length += read_signed(bits, order);
+        }
+        length = reader->range_length = validate_field(bits, length, 1, (int32_t)max_length);
+        reader->range_end = grant->end;
+        reader->range_boundary = reader->boundary;
         if (grant->terms.kind == GRANT_SYNDROME) {
             grant->terms.profile = (uint8_t)read_unsigned(bits, 7);
         }

@@ -18,9 +18,9 @@ typedef enum {
     GRANT_RATE, GRANT_CLAIM, GRANT_ENVELOPE, GRANT_BOUNDS = 15, GRANT_BRANCH,
 } GrantKind;
 
-/* A field that `kind` does not use is 0. `size` and `length` are those of the last use. */
+/* A field that `kind` does not use is 0. `size` is that of the last use. */
 typedef struct {
-    int32_t size, length, activity_offset;
+    int32_t size, activity_offset;
     uint8_t kind, tag_bits, profile, lane;
     bool is_continuation, has_range, has_trailer;
 } Terms;
@@ -40,9 +40,9 @@ typedef struct {
     BitReader bits;
     const Provisioning *own;
     const Beacon *beacon;
-    /* The position's boundary, the last range, whose length is 0 before the first, and the start
-     * of the last envelope. */
-    int64_t boundary, range_end, envelope_start;
+    /* The position's boundary, the last range with the boundary of its grant, and the start of the
+     * last envelope. `range_length` is 0 before the first range. */
+    int64_t boundary, range_end, range_boundary, envelope_start;
     int32_t range_length, rank, remaining_call_count;
     uint8_t message_tag_bits, syndrome_tag_bits, recent_count;
     Terms recent[RECENT_TERMS_COUNT];

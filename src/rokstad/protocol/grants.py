@@ -45,6 +45,8 @@ _NEW_TERMS_CODE = 2
 _SELECTOR_BITS = 16
 # The width of the profile of a grant that has a range.
 _RANGE_PROFILE_BITS = 7
+# The order of the exponential Golomb codes of a beacon's first range.
+_FIRST_RANGE_ORDER = 6
 
 
 class GrantKind(enum.IntEnum):
@@ -183,9 +185,8 @@ class GrantCoder:
         self._distance_order = self._first_order - 1 if are_sparse else 0
         self._tag_bits = list(fields.DEFAULT_TAG_BITS)
         self._delay, self._envelope_start = 0, second
-        # The last range that a grant has stated, and the last length of each of the listed terms.
-        self._range: Range | None = None
-        self._lengths: dict[tuple[Terms, bool], int] = {}
+        # The last range that a grant has stated, and the boundary of that grant's position.
+        self._range: tuple[Range, int] | None = None
         # The terms and whether they have a range, most recently used first, and their last sizes.
         self._history: list[tuple[Terms, bool]] = []
         self._sizes: dict[tuple[Terms, bool], int] = {}
@@ -194,10 +195,10 @@ class GrantCoder:
         """Return the position of `grant`, which must not decrease, and whether it has a range."""
         index, length = self._indices[grant.address], self._length
         phase = self._members[index][0]
-        if grant.terms.kind not in RANGE_KINDS:
-            return (self._second - phase) // length * self._count + index, False
-        cycle, offset = divmod(phase - grant.end, length)
-        return index - cycle * self._count, offset > 0 or grant.end - grant.start != length
+        has_range = grant.terms.kind in RANGE_KINDS
+        if has_range and grant.end - grant.start == length and (grant.end - phase) % length == 0:
+            return (grant.end - phase) // length * self._count + index, False
+        return (self._second - phase) // length * self._count + index, has_range
 
     def write_grants(self, writer: BitWriter, grants: Sequence[Grant]) -> None:
         """Append `grants`. Consecutive calls in one second share an entry."""
@@ -246,15 +247,16 @@ class GrantCoder:
                 writer.write_signed(grant.size - self._sizes[key], _get_change_order(*key))
         else:
             writer.write_unary(new_code, len(history))
-            self._lengths.pop(key, None)
             self._write_terms(writer, terms, has_range)
             if terms.kind not in FIXED_SIZES:
                 writer.write_number(grant.size - get_min_size(terms), _get_size_order(terms))
         if has_range:
-            end, length = self._predict_range(position, key)
-            writer.write_signed(grant.end - end, 1)
-            writer.write_signed(grant.end - grant.start - length)
-            self._range, self._lengths[key] = (grant.start, grant.end), grant.end - grant.start
+            end, length = self._predict_range(position)
+            errors = grant.end - end, grant.end - grant.start - length
+            writer.write_bits(any(errors), 1)
+            for error in errors if any(errors) else ():
+                writer.write_signed(error, 0 if self._range else _FIRST_RANGE_ORDER)
+            self._range = (grant.start, grant.end), self._get_block(position)[1]
         if has_own_profile:
             writer.write_bits(grant.terms.profile, _RANGE_PROFILE_BITS)
         if terms.kind in _OFFSET_ORDERS:
@@ -278,7 +280,6 @@ class GrantCoder:
         code, new_code = reader.read_unary(len(history)), min(len(history), _NEW_TERMS_CODE)
         if code == new_code:
             terms, has_range = key = self._read_terms(reader)
-            self._lengths.pop(key, None)
             size = FIXED_SIZES.get(terms.kind) or (
                 get_min_size(terms) + reader.read_number(_get_size_order(terms))
             )
@@ -291,7 +292,7 @@ class GrantCoder:
         address = self._members[self._position % self._count][1]
         if terms.kind == GrantKind.ENVELOPE:
             return self._read_envelope(reader, Grant(address, terms, size, delay=self._delay))
-        start, end = self._read_block(reader, key) if terms.kind in RANGE_KINDS else (0, 0)
+        start, end = self._read_block(reader, has_range) if terms.kind in RANGE_KINDS else (0, 0)
         if _has_own_profile(terms, has_range):
             terms = terms._replace(profile=reader.read_bits(_RANGE_PROFILE_BITS))
         offset = reader.read_bits(_SELECTOR_BITS) if terms.kind in SELECTIVE_KINDS else 0
@@ -323,18 +324,25 @@ class GrantCoder:
         boundary = cycle * self._length + self._members[index][0]
         return boundary - self._length, boundary
 
-    def _predict_range(self, position: int, key: tuple[Terms, bool]) -> tuple[int, int]:
-        """Return the end and the length from which a range is coded."""
-        start, end = self._range or self._get_block(position)
-        return end, self._lengths.get(key, end - start)
+    def _predict_range(self, position: int) -> tuple[int, int]:
+        """Return the end and the length from which a range is coded.
 
-    def _read_block(self, reader: BitReader, key: tuple[Terms, bool]) -> Range:
-        (start, end), (_, has_range) = self._get_block(self._position), key
+        A backlog's ends are staggered like the boundaries, and stretched like its blocks.
+        """
+        block, period = self._get_block(position), self._length
+        (start, end), boundary = self._range or (block, block[1])
+        distance = (block[1] - boundary + period // 2) % period - period // 2
+        return end + (distance * (end - start) + period // 2) // period, end - start
+
+    def _read_block(self, reader: BitReader, has_range: bool) -> Range:
+        start, end = _, boundary = self._get_block(self._position)
         if has_range:
-            end, length = self._predict_range(self._position, key)
-            end += reader.read_signed(1)
-            start = end - length - reader.read_signed()
-            self._range, self._lengths[key] = (start, end), end - start
+            end, length = self._predict_range(self._position)
+            if reader.read_bits(1):
+                order = 0 if self._range else _FIRST_RANGE_ORDER
+                end, length = end + reader.read_signed(order), length + reader.read_signed(order)
+            start = end - length
+            self._range = (start, end), boundary
         fields.validate_field("length", end - start, 1, get_max_block_seconds(self._length))
         fields.validate_field("distance", abs(start - self._second), 0, _MAX_DISTANCE_SECONDS)
         return start, end
