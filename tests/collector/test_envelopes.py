@@ -105,3 +105,11 @@ def test_a_new_owner_detects_the_end_of_shaking(failover_second):
     run = LinkRun(values, radio=RadioSettings(80, packet_overhead_bytes=4))
     run.run_until(failover_second).start_collector(Epoch(2, 1))
     assert len(list_covered_addresses(run.run_until(620 + 90), 500, 620)) == 80
+
+
+def test_the_model_restarts_at_the_end_of_shaking_although_long_blocks_span_it():
+    values = create_values(250, 1300)
+    add_shaking(values, 500, 620)
+    run = LinkRun(values, radio=RadioSettings(packet_overhead_bytes=8)).run_until(1300)
+    group, _ = run.neighbourhood.find_group(LINK, 0, START + 1100, START + 1156)
+    assert 615 <= group.regime_start - START <= 635

@@ -39,6 +39,8 @@ from rokstad.vectors import (
 
 # The sensor's readings before the block. More of them would prolong the effect of a disturbance.
 _CONTEXT_ROWS = 24
+# A young regime has had no disturbance, so this many of its readings are used.
+_MAX_CONTEXT_ROWS = 96
 # The CPU time of a prediction grows with the square of this.
 _MAX_NEIGHBOURS = 47
 # In symbols. The size of a prediction grows with the square of this.
@@ -60,22 +62,22 @@ _MAX_SAVING_BITS = 60.0
 @kernel
 def _gather_design(
     readings: Float32Array, index: int, first: int, start: int, lengths: IntArray,
-    known_counts: IntArray,
+    known_counts: IntArray, row_count: int,
 ) -> tuple[FloatArray, FloatArray]:  # fmt: skip
     """Return the design [second, feature] of a block at column `start`, and the sensor's context.
 
-    The context is the last readings of sensor `index` from column `first` on. The features are a
-    constant, and the neighbours that are known throughout the context and longest after it. Sets
-    each sensor's known symbols in `lengths`, which are negative if it lacks part of the context,
-    and each symbol's known features in `known_counts`.
+    The context is the last `row_count` readings of sensor `index` from column `first` on. The
+    features are a constant, and the neighbours that are known throughout the context and longest
+    after it. Sets each sensor's known symbols in `lengths`, which are negative if it lacks part of
+    the context, and each symbol's known features in `known_counts`.
     """
-    length, row = known_counts.size, _CONTEXT_ROWS
-    columns = np.arange(start - _CONTEXT_ROWS, start + length)
+    length, row = known_counts.size, row_count
+    columns = np.arange(start - row_count, start + length)
     for column in range(start - 1, first - 1, -1):
         if row and not np.isnan(readings[index, column]):
             row -= 1
             columns[row] = column
-    columns, context = columns[row:], np.empty(_CONTEXT_ROWS - row)
+    columns, context = columns[row:], np.empty(row_count - row)
     for row in range(context.size):
         context[row] = readings[index, columns[row]]
     for sensor in range(len(readings)):
@@ -204,9 +206,10 @@ class AdaptivePredictor:
     """Predicts the `rows` of `readings`. It `is_preferred` while it beats the fitted models."""
 
     is_preferred: bool
+    _saved_bits: float
 
     def __init__(self, readings: Readings, history: History, rows: slice) -> None:
-        self.shape, self.is_preferred = ShapeChoice(), False
+        self.shape, self.is_preferred, self.is_regime_young = ShapeChoice(), False, True
         self._readings, self._history, self._rows = readings, history, rows
         self._saved_bits = -_MAX_SAVING_BITS
         self._prediction = path.Prediction(
@@ -242,9 +245,13 @@ class AdaptivePredictor:
         first = max(start - history.recent_seconds // 2, history.head - self._readings.length)
         readings = window.values[self._rows]
         lengths, known_counts = np.empty(len(readings), np.int64), np.empty(length, np.int64)
+        row_count = _CONTEXT_ROWS
+        if self.is_regime_young:
+            row_count = min(max(start - history.regime_start, row_count), _MAX_CONTEXT_ROWS)
         design, context = _gather_design(
-            readings, index, first - window.origin, start - window.origin, lengths, known_counts
-        )
+            readings, index, first - window.origin, start - window.origin, lengths, known_counts,
+            row_count,
+        )  # fmt: skip
         neighbour_count, expected_counts = design.shape[1] - 1, known_counts
         if not len(context) or neighbour_count < 2:
             return None

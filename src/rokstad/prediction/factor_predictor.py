@@ -45,6 +45,8 @@ _ACTIVITY_TOLERANCE = 0.02
 _MIN_VOLATILITY = 0.1
 # The upper limit of that variance.
 _MAX_VOLATILITY = 1e4
+# One block tells at most this much Fisher information about the logarithm of that variance.
+_MAX_BLOCK_INFORMATION = 4.0
 
 
 @compiled_struct
@@ -176,7 +178,9 @@ class FactorPredictor:
         )  # fmt: skip
         if start + len(symbols) > sensors.state_seconds[index]:
             path.store_state(sensors.states[index], path.load_state(prediction.state))
-        volatility = self._volatility * math.exp(score / (60 + information))
+        # A sensor with a factor of its own would outweigh all others.
+        weight = _MAX_BLOCK_INFORMATION / max(information, _MAX_BLOCK_INFORMATION)
+        volatility = self._volatility * math.exp(weight * score / (60 + weight * information))
         self._volatility = min(max(volatility, _MIN_VOLATILITY), _MAX_VOLATILITY)
         return cost
 

@@ -27,6 +27,8 @@ _MAX_FAULTY_SHARE = 0.1
 # While the cost is rising, the adaptive predictor is tried on the blocks that exceed the usual cost
 # by this many bits per reading.
 _ADAPTIVE_EVALUATION_BITS = 0.7
+# On any other block, it is assumed to lose this many bits.
+_UNTRIED_LOSS_BITS = 15.0
 # The adaptive predictor's entropies are as accurate as those of a model of this many rows.
 _ADAPTIVE_ROWS = 48
 # A sensor's predictors. The fitted one is the factor model or its regression.
@@ -85,6 +87,11 @@ class Group:
         row_count = self._regression_rows or self._factors.row_count
         return max(row_count, _ADAPTIVE_ROWS) if self._adaptive.is_preferred else row_count
 
+    @property
+    def regime_start(self) -> int:
+        """The first second that the fitted models learn from."""
+        return self._history.regime_start
+
     def resume_after_jump(self) -> None:
         """Follow the readings to a distant time."""
         head = self._readings.head
@@ -130,7 +137,7 @@ class Group:
 
     def estimate_jump_probability(self, index: int, length: int) -> float:
         """Return the probability that `length` readings have a jump beyond the search's reach."""
-        if self._evaluations.uses_regression[index]:
+        if self._evaluations.uses_regression[index] or self._adaptive.is_preferred:
             return 0.0
         return self._factors.sensors.estimate_jump_probability(index, length)
 
@@ -171,6 +178,9 @@ class Group:
             adaptive = last if last.is_adaptive else self._adaptive.predict_block(index, start, end)
             if adaptive is not None:
                 cost = self._compare_adaptive(symbols, adaptive, cost)
+        else:
+            # Otherwise a few drifting sensors would choose the predictor of all.
+            self._adaptive.record_saving(-_UNTRIED_LOSS_BITS)
         self._history.store_trace(index, start, self._trace)
         self._factors.add_trace(index, start, self._trace)
         if end >= self._review_second:
@@ -207,6 +217,7 @@ class Group:
             evaluations.save_choices()
         self._regressions.shape.review_costs()
         self._adaptive.shape.review_costs()
+        self._adaptive.is_regime_young = self._factors.row_count < CONVERGED_ROWS
         self._regression_share = np.count_nonzero(uses_regression) / len(uses_regression)
         is_majority = self._regression_share > 0.5
         self._regression_rows = self._regressions.count_rows() if is_majority else 0
@@ -295,7 +306,9 @@ class Group:
         if evaluations.uses_regression[index] and self._history.is_rising:
             return False
         # A new one would be fitted to the disturbance, and discarded when the factors return.
-        is_disturbed = self._expects_factors and self._adaptive.is_preferred
+        is_disturbed = self._expects_factors and (
+            self._adaptive.is_preferred or self._history.is_rising
+        )
         if is_disturbed and not evaluations.uses_regression[index]:
             return evaluations.is_running(index)
         return evaluations.is_running(index) or evaluations.claim_evaluation(index, cost, length)

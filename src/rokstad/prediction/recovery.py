@@ -34,7 +34,7 @@ class Recovery:
     def __init__(self, history: History, model: FactorModel) -> None:
         self.model, self.is_restored = model, False
         self._history, self._deadline = history, history.head + DISTURBANCE_SECONDS
-        self._has_failed = False
+        self._has_failed, self._tested_end = False, history.head - history.recent_seconds
         # The most bits that a model of the newest seconds alone has left, in this regime.
         self._peak_bits = -math.inf
 
@@ -47,14 +47,19 @@ class Recovery:
         """Return the first second of a regime that `current` predicts far worse than need be."""
         history = self._history
         if history.is_steady and not self.is_disturbed:
+            self._tested_end = history.head - history.recent_seconds
             return None
         readings, is_usable = history.get_fit_window()
-        columns = np.flatnonzero(is_usable)[-_TESTED_ROWS:]
-        if len(columns) < _TESTED_ROWS:
-            return None
-        newest = readings[:, columns].astype(np.float64, order="C")
-        has_ended = self._restore_model(current, newest) or self._is_outdated(current, newest)
-        return history.head - len(is_usable) + int(columns[0]) if has_ended else None
+        origin, columns, end = history.head - len(is_usable), np.flatnonzero(is_usable), None
+        # A backlog completes many seconds at once, and each of them is tested.
+        tested_count = int(np.searchsorted(columns, self._tested_end - origin))
+        for stop in range(len(columns), max(tested_count, _TESTED_ROWS - 1), -_TESTED_ROWS)[::-1]:
+            tested = columns[stop - _TESTED_ROWS : stop]
+            newest = readings[:, tested].astype(np.float64, order="C")
+            if self._restore_model(current, newest) or self._is_outdated(current, newest):
+                end = origin + int(tested[0])
+            self._tested_end = origin + int(tested[-1]) + 1
+        return end
 
     def _restore_model(self, current: FactorModel, newest: FloatArray) -> bool:
         bits = _compute_bits(measure_noise(self.model, newest))
