@@ -20,6 +20,8 @@ _MAX_PERIOD_SECONDS = 20
 _MAX_RANGES = 16
 # The admissions are renewed this many times at a session's start, and before `since` rises.
 _RENEWAL_COUNT = 4
+# An acknowledgement is accompanied by those of up to this many streams that it cannot list.
+_NAMED_STREAM_COUNT = 2
 # One acknowledgement in this many has a cell for claims.
 _CLAIM_PERIOD = 6
 # An earlier owner may not have raised `since` for a stream that was this recent at its last block.
@@ -125,7 +127,8 @@ class Acknowledger:
         if self._renewal_count:
             self._add_renewal(builder, max_ranges)
         if is_due:
-            self._acknowledge_unsettled(builder)
+            for _ in range(_NAMED_STREAM_COUNT):
+                self._acknowledge_unsettled(builder)
             item = self._create_acknowledgement(second - 1, max_ranges)
             if item is None or self.is_provisional or builder.add_announcement(item):
                 # A sensor that has stopped sampling may be waiting for it.
