@@ -21,7 +21,7 @@ def list_newest_ages(run, seconds):
     ])  # fmt: skip
 
 
-@pytest.mark.parametrize(("budget", "min_length", "max_length"), [(100, 100, 200), (200, 200, 393)])
+@pytest.mark.parametrize(("budget", "min_length", "max_length"), [(100, 120, 230), (200, 230, 393)])
 def test_trailers_keep_the_newest_readings_current(budget, min_length, max_length):
     radio, events = RadioSettings(budget, packet_overhead_bytes=8), [RadioOutage(LINK, 400, 2000)]
     run = LinkRun(create_values(100, 3000), radio=radio, events=events).run_until(2520)
@@ -73,3 +73,16 @@ def test_a_backlog_requests_nothing_after_the_end_of_an_installation(max_age):
     run.start_collector(Epoch(2, 1))
     assert (run.run_until(900).ages[:800, 1:] >= 0).all()
     assert run.summary.covered[0] == [(run.start, run.start + 100)]
+
+
+@pytest.mark.parametrize("budget", [110, 250])
+def test_rounds_return_to_the_grid_without_short_blocks(budget):
+    radio, events = RadioSettings(budget, loss=0.0), [RadioOutage(LINK, 400, 330)]
+    run = LinkRun(create_values(150, 1900), radio=radio, events=events).run_until(1900)
+    blocks = [each for each in run.blocks if each.start > run.start + 400]
+    assert min(each.end - each.start for each in blocks) >= 56 // 2
+    assert all(
+        each.end - each.start == 56 and run.grid.get_boundary(each.stream_id, each.end) == each.end
+        for each in blocks[-300:]
+    )
+    assert run.collector.scheduler.is_leasing and run.ages[1700:1800].max() <= 62

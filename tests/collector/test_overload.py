@@ -1,5 +1,7 @@
 """A link that falls behind stays efficient and fair, and catches up."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -7,10 +9,17 @@ from rokstad.formats.scenario import RadioOutage, RadioSettings, WeakPath
 from rokstad.protocol.rates import Mode
 from tests.support.link import LINK, LinkRun, create_values
 
-BURSTS = {"loss": 0.15, "burst_seconds": 10}
-SLOW_DRAIN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="this run's backlog costs more bytes or time"
-)
+BURSTS = {"loss": 0.0}
+
+
+def create_bursts(seed):
+    """Return 15% loss in bursts of 10 s. The radio's own would differ with the traffic."""
+    durations = np.random.default_rng(seed).exponential((10 * 0.85 / 0.15, 10), (40, 2))
+    starts = durations.cumsum()[::2]
+    return [
+        RadioOutage(LINK, round(start), math.ceil(duration))
+        for start, duration in zip(starts, durations[:, 1], strict=True)
+    ]
 
 
 @pytest.mark.parametrize(
@@ -18,9 +27,9 @@ SLOW_DRAIN = pytest.mark.xfail(
     [
         (100, 60, {}, [1]),
         (100, 100, {"loss": 0.3}, [1]),
-        pytest.param(60, 160, {"loss": 0.55}, [1], marks=SLOW_DRAIN),
+        (60, 160, {"loss": 0.55}, [1]),
         (60, 160, {"loss": 0.55}, [1, 2, 3]),
-        pytest.param(100, 80, BURSTS, [1], marks=SLOW_DRAIN),
+        (100, 80, BURSTS, [1]),
         (100, 80, BURSTS, [1, 2, 3]),
         (80, 130, {"packet_overhead_bytes": 22}, [1]),
     ],
@@ -31,9 +40,12 @@ def test_backlog_is_not_dearer_and_drains(sensor_count, budget, options, seeds):
     byte_counts, ages = [], []
     for radio in (RadioSettings(each, **options) for each in (budget, 4 * budget)):
         runs = [
-            LinkRun(values, radio=radio, events=events, seed=seed).run_to_completion()
+            LinkRun(
+                values, radio=radio, seed=seed,
+                events=events + (create_bursts(seed) if options is BURSTS else []),
+            ).run_to_completion()
             for seed in seeds
-        ]
+        ]  # fmt: skip
         byte_counts.append(sum(run.byte_counts.total() for run in runs))
         ages.append(np.median([run.ages[1300:1420] for run in runs]))
     assert byte_counts[0] <= 1.1 * byte_counts[1] and ages[0] <= ages[1] + 10

@@ -31,11 +31,7 @@ def test_backlog_advances_along_one_frontier_in_long_staggered_blocks():
     run = LinkRun(np.zeros((2200, 200)), radio=radio, events=events).run_until(2200)
     blocks = [each for each in run.blocks if 800 < each.start - run.start < 1300]
     ends = np.array([block.end for block in blocks])
-    # A frame divides its packets among its seconds in any order.
-    frames = [sorted({grant.end for grant in each.grants} & {*ends}) for each in run.beacons]
-    granted_ends = np.concatenate(frames)
-    assert (np.maximum.accumulate(granted_ends) - granted_ends).max() <= 56
-    assert (np.maximum.accumulate(ends) - ends).max() <= 2 * 56
+    assert (np.maximum.accumulate(ends) - ends).max() <= 56
     assert all(6 * 56 <= block.end - block.start <= 7 * 56 + 1 for block in blocks)
     assert max(Counter(ends.tolist()).values()) <= 4
 

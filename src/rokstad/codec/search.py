@@ -29,7 +29,7 @@ from rokstad.codec.lanes import BIT_COUNT, BITS, Lanes, read_word
 from rokstad.codec.quantizer import ABSENT, INDEX_LIMIT, MISSING
 from rokstad.structs import compiled_struct
 
-MAX_NODES = 1 << 14
+MAX_NODES = 1 << 18
 
 # Float field of an expanded node, after its path state: the metric, with the next symbol's bits.
 _METRIC = path.STATE_SIZE

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from rokstad.arrays import shared_function
 from rokstad.collector import tuning
+from rokstad.collector.activity_timeline import ActivityTimeline
 from rokstad.protocol.beacon import BIAS_GROUP_BITS
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.structs import compiled_struct
@@ -41,10 +42,11 @@ _SLOPE_PRIOR_VARIANCE = 10.0
 
 
 class Forecast(NamedTuple):
-    """A block's entropy in bits, and the model's estimation error, in natural deviations."""
+    """A block's entropy in bits, its estimation error in natural deviations, and its regime."""
 
     bits: float
     estimation_error: float
+    regime_start: int = 0
 
 
 @compiled_struct
@@ -58,6 +60,10 @@ class Average:
 
     def __init__(self, mean: float, deviation: float, weight: float, min_gain: float) -> None:
         self.mean, self.deviation, self.weight, self._min_gain = mean, deviation, weight, min_gain
+
+    def restart(self, mean: float, deviation: float, weight: float) -> None:
+        """Forget all samples."""
+        self.mean, self.deviation, self.weight = mean, deviation, weight
 
     def add_sample(self, value: float, weight: float = 1.0) -> None:
         """Add `value`. Once the mean is established, one outlier moves it little."""
@@ -96,6 +102,9 @@ class KindCosts:
     activity_variance: float
     retry_bits: float
     body: Average
+    timeline: ActivityTimeline
+    # A message's bits per symbol minus their estimate from the timeline.
+    message_error: Average
     # A granted block's code length minus the entropy from which it was sized, and minus its
     # activity.
     grant_error: Average
@@ -110,14 +119,24 @@ class KindCosts:
     # The share of the recent increments that sufficed, and the extra bits of a first one.
     increment_success: float
     increment_step: float
+    # The start of the model's regime, to which the errors and the failures belong.
+    regime_start: int
 
     def __init__(self, block_length: int, bias_group: int = 0) -> None:
         self.block_length, self.bias_group = block_length, bias_group
         self.deviation = NATURAL_DEVIATION * math.sqrt(block_length)
+        self.timeline, self.message_error = ActivityTimeline(), Average(0.0, 0.25, 0.0, 0.15)
         self.body = Average(_INITIAL_BITS_PER_SYMBOL, 0.4, 0.0, 0.2)
-        self.grant_error = Average(0.0, 1.5 * self.deviation, 8.0, 0.08)
-        self.activity_error = Average(2 * self.deviation, 2 * self.deviation, 2.0, 0.08)
+        self.grant_error, self.activity_error = Average(0, 0, 0, 0.08), Average(0, 0, 0, 0.08)
+        self.start_regime(0)
+
+    def start_regime(self, regime_start: int) -> None:
+        """Forget how the forecasts of the earlier regime erred."""
+        deviation = NATURAL_DEVIATION * math.sqrt(self.block_length)
+        self.grant_error.restart(0.0, 1.5 * deviation, 8.0)
+        self.activity_error.restart(2 * deviation, 2 * deviation, 2.0)
         self.grant_caution, self.increment_success, self.increment_step = 1.0, 0.75, 2.0
+        self.regime_start, self.failure_share = regime_start, 0.0
 
     @property
     def is_failing(self) -> bool:
@@ -129,7 +148,7 @@ class KindCosts:
 class SensorCosts:
     """A sensor's code length under the model, in bits per block, as a line over its activity.
 
-    `body` is in bits per symbol of the self-contained code.
+    `body` is in bits per symbol of the self-contained code, above the kind's level of activity.
     """
 
     kind: KindCosts
@@ -145,6 +164,9 @@ class SensorCosts:
     mean_cost: float
     mean_activity: float
     last_activity: int
+    # The level of the kind's `timeline` in its last block, and its usual activity above that.
+    last_level: float
+    relative_activity: float
     # By how much the sensor's blocks cost more than their entropy under the model.
     excess_bits: float
     # The probability that the next block has a spike or step, which takes several increments.
@@ -170,9 +192,19 @@ class SensorCosts:
         """Note the size in bytes of a block's self-contained code."""
         bits_per_symbol = max(8 * body_size - _BODY_HEADER_BITS, 0) / sample_count
         weight = min(sample_count / self.kind.block_length, 1.0)
-        self.body.add_sample(bits_per_symbol, weight)
+        self.body.add_sample(bits_per_symbol - self.last_level, weight)
         self.kind.body.add_sample(bits_per_symbol, weight)
         self._body_excess.add_sample(bits_per_symbol - activity / sample_count, weight)
+
+    def record_level(self, activity: int, sample_count: int, level: float, body_size: int) -> None:
+        """Note a block's `activity`, the kind's `level` in it, and any size as a message."""
+        if body_size >= 0 and self._knows_body:
+            error = (8 * body_size - self.estimate_body_bits(sample_count, level)) / sample_count
+            weight = min(sample_count / self.kind.block_length, 1.0)
+            self.kind.message_error.add_sample(self.kind.message_error.mean + error, weight)
+        gain = 1.0 if self.decoded_count == 1 else min(sample_count / self.kind.block_length, 1) / 2
+        self.relative_activity += gain * (activity / sample_count - level - self.relative_activity)
+        self.last_level = level
 
     def restart_line(self, activity: int) -> None:
         """Forget the code lengths, since the model or the sensor has changed."""
@@ -209,9 +241,12 @@ class SensorCosts:
     ) -> None:
         """Note the code length of `count` blocks whose grant was sized from `forecast`."""
         kind = self.kind
+        if forecast.regime_start != kind.regime_start:
+            return
         error = cost_bits - forecast.bits - count * self.excess_bits
         weight = 1 / (1 + forecast.estimation_error) ** 2
-        self.excess_bits += weight * _MEAN_GAIN * (error / count - kind.grant_error.mean)
+        own_error = _clip_error(error / count - kind.grant_error.mean, kind.deviation)
+        self.excess_bits += weight * _MEAN_GAIN * own_error
         if self.jump_probability:
             return
         kind.grant_error.add_total(error, count, weight / math.sqrt(max(count, 1)))
@@ -266,12 +301,17 @@ class SensorCosts:
         excess_bits = self.kind.block_length * self._body_excess.mean
         return _BODY_HEADER_BITS + max(self.mean_activity + excess_bits, 0.0)
 
-    def estimate_body_bits(self, length: int) -> float:
-        """Return the expected size of the self-contained code of `length` samples."""
+    def estimate_body_bits(self, length: int, level: float = math.nan) -> float:
+        """Return the expected size of the self-contained code of `length` samples.
+
+        `level` is that of the kind's `timeline` in their seconds, if it is known.
+        """
         if not self._knows_body:
             return _BODY_HEADER_BITS + length * self.kind.body.mean
         # The last body may be 16 blocks old, but every block tells its activity.
         activity = (2 * self.last_activity + self.mean_activity) / 3 / self.kind.block_length
+        if not math.isnan(level):
+            activity = level + self.relative_activity + self.kind.message_error.mean
         return _BODY_HEADER_BITS + length * max(activity + self._body_excess.mean, 0.0)
 
 

@@ -3,7 +3,6 @@
 import math
 
 from rokstad.arrays import IntArray, allocation_free_kernel
-from rokstad.codec.activity import measure_activity
 from rokstad.codec.quantizer import MISSING
 from rokstad.codec.self_contained import encode_block
 from rokstad.collector import tuning
@@ -60,9 +59,13 @@ class CostLearner:
         The block `is_whole` if it had no markers. `body_size` is negative after a syndrome. The
         last three arguments are its `ModelFit`, with a `cost_bits` of NaN for none.
         """
-        costs, activity = self._costs[address], measure_activity(samples)
+        costs = self._costs[address]
         kind, count = costs.kind, len(samples) / costs.kind.block_length
+        kind.timeline.add_block(samples, end)
+        activity, level = kind.timeline.block_bits, kind.timeline.block_level
         costs.decoded_count += 1
+        if not math.isnan(level):
+            costs.record_level(activity, len(samples), level, body_size)
         self._learn_body(address, samples, body_size, activity, retry_count)
         if end > costs.decoded_end:
             costs.decoded_end = end

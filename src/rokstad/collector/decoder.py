@@ -14,14 +14,17 @@ from rokstad.collector import tuning
 from rokstad.collector.events import BlockId
 from rokstad.collector.reception import Reception
 from rokstad.collector.risk import RiskBudget
+from rokstad.collector.sizing import SHORT_BLOCK_SYMBOLS
 from rokstad.prediction.group import Group
 from rokstad.prediction.sensor_model import compute_entropies
 from rokstad.protocol import uplink
 from rokstad.protocol.bodies import decode_body
 from rokstad.protocol.rates import pack_rate
 
-# A search's node limit grows with the block up to this length.
-_MAX_BUDGETED_SYMBOLS = 200
+# A search's node limit grows with the block up to this.
+_MAX_BUDGETED_NODES = 1 << 14
+# The most nodes that a link can save for deep searches.
+_MAX_SPARE_NODES = 1 << 20
 # A quick search is repeated once new neighbours are worth this much.
 _MIN_GAIN_BITS = 8.0
 
@@ -31,7 +34,7 @@ def get_node_limit(length: int, has_heavy_tails: bool, is_thorough: bool) -> int
     """Return the nodes that a search for `length` symbols may visit."""
     node_limit = tuning.THOROUGH_SEARCH_NODES if is_thorough else tuning.QUICK_SEARCH_NODES
     # An outlier makes the true path look bad for many symbols.
-    return node_limit * (1 + has_heavy_tails) * min(length, _MAX_BUDGETED_SYMBOLS)
+    return min(node_limit * (1 + has_heavy_tails) * length, _MAX_BUDGETED_NODES)
 
 
 class Decoder(msgspec.Struct):
@@ -39,6 +42,8 @@ class Decoder(msgspec.Struct):
 
     risk: RiskBudget
     counters: Counter[str]
+    # What the long blocks so far have left of their budget for deep searches.
+    spare_nodes: int = 0
 
     def can_test(self, tag_bits: int) -> bool:
         """Return whether the link can pay for a wrong candidate, and count a refusal."""
@@ -81,9 +86,15 @@ class Decoder(msgspec.Struct):
             if entropy > reception.searched_entropy - _MIN_GAIN_BITS:
                 return None
             reception.searched_entropy = entropy
+        # The margin that a search needs grows with the length, and falls with the node limit.
+        excess_length = max(block.end - block.start - SHORT_BLOCK_SYMBOLS, 0)
+        if not reception.is_searched:
+            spare_nodes = self.spare_nodes + tuning.DEEP_SEARCH_BUDGET * excess_length
+            self.spare_nodes = min(spare_nodes, _MAX_SPARE_NODES)
         reception.is_searched = True
         node_limit = get_node_limit(block.end - block.start, group.has_heavy_tails, is_thorough)
-        search, result = Search(lanes, prediction, reception.seed, node_limit), None
+        deep_count = is_thorough * min(tuning.DEEP_SEARCH_NODES * excess_length, self.spare_nodes)
+        search, result = Search(lanes, prediction, reception.seed, node_limit + deep_count), None
         max_tests = len(reception.rejected) + (tuning.THOROUGH_SEARCH_TESTS if is_thorough else 1)
         while (symbols := search.find_candidate()) is not None:
             if reception.rejected and symbols.tobytes() in reception.rejected:
@@ -96,6 +107,7 @@ class Decoder(msgspec.Struct):
             if len(reception.rejected) == max_tests or not can_test:
                 break
         self.counters["search_nodes"] += search.node_count
+        self.spare_nodes -= min(max(search.node_count - node_limit, 0), deep_count)
         return result
 
     def verify_symbols(

@@ -214,7 +214,20 @@ class FrameBuilder:
         if any(grant.end > self.beacon.second for grant in grants):
             return None
         cells_ms = [-(-self._airtime.get_cell(grant.size) // 1000) for grant in grants]
-        return assign_bins(cells_ms, [max(each, 0) // 1000 for each in free_us])
+        free_ms, delays = [max(each, 0) // 1000 for each in free_us], dict[int, int]()
+        # Somebody waits for each report, so it takes the first second that has room.
+        for index, grant in enumerate(grants):
+            if grant.terms.kind not in BLOCK_KINDS:
+                delay = next((at for at, ms in enumerate(free_ms) if ms >= cells_ms[index]), None)
+                if delay is None:
+                    return None
+                delays[index] = delay
+                free_ms[delay] -= cells_ms[index]
+        others = [index for index in range(len(grants)) if index not in delays]
+        if (bins := assign_bins([cells_ms[index] for index in others], free_ms)) is None:
+            return None
+        delays.update(zip(others, bins, strict=True))
+        return [delays[index] for index in range(len(grants))]
 
     def _insert_grant(self, grant: Grant) -> bool:
         """Pack again, so that the rests of the seconds make room for `grant`."""

@@ -41,7 +41,7 @@ _MAX_UNEXPLAINED_INCREMENTS = 2
 # The margin, in spreads, that one failed granted syndrome adds.
 _CAUTION_GAIN = 0.1
 # The most margin that failures add, in spreads.
-_MAX_CAUTION = 2.0
+_MAX_CAUTION = 1.5
 # A syndrome was corrupted if its block cost at most this many bits more than it held.
 _BRIDGED_BITS = 8
 # What a grant saves if it repeats the terms of another one in its beacon.
@@ -147,7 +147,7 @@ class GrantPlanner:
         """Return a grant of `kind` for a self-contained block, which is rarely too small."""
         tag_bits = self.choose_tag_bits(Mode.SELF_CONTAINED)
         costs = self._costs[block.address]
-        use = self._prices.get_message_use(costs, sample_count)
+        use = self._prices.get_message_use(costs, sample_count, self._estimate_level(block))
         if kind != GrantKind.CONTINUATION and costs.interval_seconds == 1:
             use = Demand(use.median_bits + LITERAL_BITS, use.spread_bits)
         size = self._prices.choose_max_size(use, tag_bits, context.airtime_price)
@@ -184,6 +184,13 @@ class GrantPlanner:
             + tuning.OUTDATED_MODEL_SECONDS * kind.sensor_count / self._length
         )
 
+    def _estimate_level(self, block: BlockId) -> float:
+        return self._costs[block.address].kind.timeline.estimate_level(block.start, block.end)
+
+    def _estimate_body_bits(self, block: BlockId) -> float:
+        level = self._estimate_level(block)
+        return self._costs[block.address].estimate_body_bits(block.end - block.start, level)
+
     def _get_span(self, block: BlockId) -> float:
         return (block.end - block.start) / self._length
 
@@ -210,7 +217,11 @@ class GrantPlanner:
             ]
             entropies = group.compute_entropies(index, block.start, block.end, expected)
         estimation_error = (tuning.SMALL_SAMPLE_ROWS / max(group.row_count, 1)) ** 2
-        forecast = None if entropies is None else Forecast(float(entropies.sum()), estimation_error)
+        if (kind := self._costs[block.address].kind).regime_start != group.regime_start:
+            kind.start_regime(group.regime_start)
+        forecast = None
+        if entropies is not None:
+            forecast = Forecast(float(entropies.sum()), estimation_error, kind.regime_start)
         count, previous = progress.increment_count if progress else 0, plans.get(block)
         first_forecast = (previous.forecast if previous else None) if progress else forecast
         if previous and count > previous.increment_count:
@@ -232,10 +243,12 @@ class GrantPlanner:
         bits = forecast.bits + span * error.mean + estimation_bits
         return create_demand(bits, deviation, round(span * self._length), costs.kind.grant_caution)
 
-    def _is_message_cheaper(self, costs: SensorCosts, syndrome_bits: float, span: float) -> bool:
+    def _is_message_cheaper(self, block: BlockId, syndrome_bits: float) -> bool:
+        costs, span = self._costs[block.address], self._get_span(block)
+        syndrome_bits *= 1 + tuning.FAILING_PENALTY * costs.kind.is_failing
         syndrome_bits += costs.jump_probability * self._prices.jump_bits * span
         syndrome_bits += DEFAULT_TAG_BITS[Mode.SYNDROME] - DEFAULT_TAG_BITS[Mode.SELF_CONTAINED]
-        return syndrome_bits >= costs.estimate_body_bits(round(span * self._length))
+        return syndrome_bits >= self._estimate_body_bits(block)
 
     def _plan_adaptive_syndrome(
         self, block: BlockId, entropy: float, context: FrameContext
@@ -247,7 +260,7 @@ class GrantPlanner:
         offset = max(demand.get_best_bits(self._prices.retry_bits), 0.0)
         margin = offset + span * (costs.excess_bits - kind.activity_error.mean)
         bit_count = max(entropy + span * kind.grant_error.mean + margin, offset)
-        if self._is_message_cheaper(costs, bit_count + demand.spread_bits, span):
+        if self._is_message_cheaper(block, bit_count + demand.spread_bits):
             return None
         use = Demand(bit_count, 0.7 * kind.grant_error.deviation * math.sqrt(span) + 1)
         # An overflow costs increments, about three times the cost of a message's fragment.
@@ -270,7 +283,7 @@ class GrantPlanner:
         bit_count = demand.get_best_bits(retry_bits)
         # A message sizes itself. That saves bits but no airtime, which is reserved in full.
         penalty_factor = 1 + tuning.FIXED_SIZE_PENALTY * (1 - context.airtime_price)
-        if self._is_message_cheaper(costs, penalty_factor * bit_count + demand.spread_bits, span):
+        if self._is_message_cheaper(block, penalty_factor * bit_count + demand.spread_bits):
             return None
         size = get_packet_size(bit_count, tag_bits)
         if span > 1:
@@ -321,7 +334,7 @@ class GrantPlanner:
             max_count = MAX_INCREMENTS
         elif costs.is_erratic or self._suspects_corruption(progress):
             max_count = 1
-        message_bits = DEFAULT_TAG_BITS[Mode.SYNDROME] + costs.estimate_body_bits(length)
+        message_bits = DEFAULT_TAG_BITS[Mode.SYNDROME] + self._estimate_body_bits(block)
         if count >= max_count or bit_count > costs.kind.increment_success * message_bits:
             return None
         size, profile = max(1, round(bit_count / 8)), 0

@@ -15,8 +15,6 @@ from rokstad.protocol.schedule import (
     get_block_length,
 )
 
-# A lag is steady if more than this share of it remains after a block length.
-_STEADY_LAG_SHARE = 0.6
 # The running averages over frames have this gain.
 _FRAME_GAIN = 0.25
 # A beacon that fewer sensors than this share would miss gets no further copy.
@@ -45,7 +43,6 @@ class Pacer:
         frame_seconds = tuning.BACKLOG_FRAME_BYTES / airtime.budget.bytes_per_second
         self.max_frame_seconds = min(_round_to_period(frame_seconds), MAX_FRAME_SECONDS)
         self.longest_frame_seconds = max(self.max_frame_seconds, 2 * BEACON_PERIOD_SECONDS)
-        self._earlier_lag = (0, 0)
         self.queue_seconds, self._block_rate = 0.0, sensor_count / length
         self.lateness = Lateness(max_age, sensor_count)
         # Per recent grant: the bytes of its beacon, and the airtime of its answer.
@@ -63,9 +60,11 @@ class Pacer:
             max_seconds = min(max_seconds, self._max_age - self._block_length - RETRY_SECONDS)
         return round(max_seconds * max(1 - (self.lateness.share / tuning.LATE_SHARE) ** 2, 0.0))
 
-    def choose_frame_seconds(self, *, is_leased: bool) -> int:
+    def choose_frame_seconds(self, *, is_leased: bool, is_full: bool) -> int:
         """Return a frame's length. A longer one saves beacons, but delays its retries."""
-        if self.lag_seconds > BEACON_PERIOD_SECONDS or (self.queue_seconds and not is_leased):
+        if self.lag_seconds > BEACON_PERIOD_SECONDS or (
+            (self.queue_seconds or is_full) and not is_leased
+        ):
             seconds = max(_round_to_period(self.lag_seconds / 2), 2 * BEACON_PERIOD_SECONDS)
             return min(seconds, self.longest_frame_seconds)
         return BEACON_PERIOD_SECONDS * (1 + (self.wait_seconds > 2 * BEACON_PERIOD_SECONDS))
@@ -108,15 +107,6 @@ class Pacer:
         has_overflowed = self.lag_seconds > BEACON_PERIOD_SECONDS
         price = 1.0 if has_overflowed else _MIN_AIRTIME_PRICE
         self.airtime_price += (price - self.airtime_price) * (0.5 if has_overflowed else 0.03)
-
-    def has_steady_lag(self, second: int) -> bool:
-        """Return, once per block length, whether a short lag has lasted and drains too slowly."""
-        earlier_second, earlier_lag = self._earlier_lag
-        if abs(second - earlier_second) < self._block_length:
-            return False
-        self._earlier_lag, lag = (second, self.lag_seconds), self.lag_seconds
-        is_short = self._block_length // 4 < min(lag, earlier_lag) and lag < self._block_length
-        return is_short and lag > _STEADY_LAG_SHARE * earlier_lag
 
     def record_frame(self, frame: PlannedFrame) -> None:
         """Learn the sizes of grants and of their answers."""

@@ -1,5 +1,6 @@
 """Divides a frame's cells among its seconds, since no packet can cross a second."""
 
+from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import accumulate
 
@@ -12,6 +13,8 @@ from rokstad.protocol.schedule import Airtime
 
 # These packets can have any size, and more bytes make another packet less likely.
 _FILLED_KINDS = (GrantKind.SYNDROME, GrantKind.INCREMENT, GrantKind.CONTINUATION)
+# A bin is filled from the earliest items that fit it and this many more, if they suffice.
+_LOOKAHEAD_ITEMS = 4
 
 
 def assign_bins(sizes: Sequence[int], capacities: Sequence[int]) -> list[int] | None:
@@ -26,11 +29,15 @@ def assign_bins(sizes: Sequence[int], capacities: Sequence[int]) -> list[int] | 
         item_sizes = (sizes[index] for index in remaining)
         totals = list(accumulate(item_sizes, lambda bits, size: bits | bits << size, initial=1))
         target = capacity - slack // (len(capacities) - bin_index)
-        candidates = (
-            n for n in range(max(capacity - slack, 0), capacity + 1) if totals[-1] >> n & 1
-        )
-        if (total := min(candidates, key=lambda each: abs(each - target), default=None)) is None:
+        # A later item would overtake the blocks that predict it.
+        fitting_count = bisect_right(totals, capacity + 1, key=int.bit_length)
+        for bits in (totals[min(fitting_count + _LOOKAHEAD_ITEMS, len(remaining))], totals[-1]):
+            candidates = [n for n in range(max(capacity - slack, 0), capacity + 1) if bits >> n & 1]
+            if candidates:
+                break
+        else:
             return None
+        total = min(candidates, key=lambda each: abs(each - target))
         slack -= capacity - total
         for at in reversed(range(len(remaining))):
             if not totals[at] >> total & 1:

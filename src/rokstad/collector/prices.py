@@ -52,12 +52,15 @@ class Prices:
         ample_bits = min(2 * bit_count + 2 * self._block_length, self._ample_bits)
         return get_packet_size(max(bit_count, ample_bits * (1 - airtime_price)), tag_bits)
 
-    def get_message_use(self, costs: SensorCosts, length: int) -> Demand:
+    def get_message_use(self, costs: SensorCosts, length: int, level: float = math.nan) -> Demand:
         """Return the law of the bits after the tag that a self-contained block needs."""
         if length <= costs.interval_seconds > 1:
             return Demand(self._count_list_bits(length, costs.magnitude) + 4.0, 0.25)
-        deviation_bits = costs.get_body().deviation * math.sqrt(length * self._block_length)
-        return Demand(costs.estimate_body_bits(length) + 4, 0.7 * deviation_bits + 1)
+        deviation = costs.get_body().deviation
+        if not math.isnan(level):
+            deviation = min(deviation, costs.kind.message_error.deviation)
+        deviation_bits = deviation * math.sqrt(length * self._block_length)
+        return Demand(costs.estimate_body_bits(length, level) + 4, 0.7 * deviation_bits + 1)
 
     @interpreted_method
     def _count_list_bits(self, length: int, magnitude: int) -> int:

@@ -201,7 +201,7 @@ class RequestFinder:
         """Return the sensor's next boundary after `start`, or a later end in a backlog."""
         sweep, length = self.sweep, self.grid.block_length
         boundary = self.grid.get_boundary(row.address, start) + length
-        if not sweep.is_active and boundary >= max(self.frontier - length, sweep.grid_second):
+        if not sweep.is_active and boundary >= self.frontier - length:
             return boundary
         if (max_length := self.get_max_length(row)) <= length:
             return boundary

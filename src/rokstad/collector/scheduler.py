@@ -59,8 +59,6 @@ _COMMAND_ROOM_BYTES = 16
 _TRAILER_BYTES = 1
 # Beyond their share, weak sensors get airtime while the gateway has this share of its duty credit.
 _SPARE_CREDIT_SHARE = 0.4
-# Below this load, a lag drains by itself.
-_MIN_FULL_LOAD = 0.8
 # A retired sensor is called for as long as its flash may hold unacknowledged readings.
 _RETIREMENT_SECONDS = 72 * 3600
 # A stream report is granted this many times for a device that has asked to be identified.
@@ -150,7 +148,7 @@ class Scheduler:
     def is_congested(self) -> bool:
         """Whether the airtime is too scarce for a lease, so that new rates would not be used."""
         has_queue = not self.is_leasing and self._pacer.queue_seconds > tuning.MAX_QUEUE_SECONDS
-        return has_queue or self.estimate_load() > tuning.MAX_LEASED_LOAD
+        return has_queue or self._sweep.is_active or self.estimate_load() > tuning.MAX_LEASED_LOAD
 
     def inherit_grants(self, grants: OpenGrants | None) -> None:
         """Avoid an earlier collector's `grants`. None stands for the longest frame and lease."""
@@ -327,6 +325,7 @@ class Scheduler:
             and row.answer_count
             and self._kinds[row.address] == kind
             and not row.is_weak
+            and row.miss_count <= 1 + 3 * row.mean_misses
             for other in row.blocks
         )
 
@@ -351,7 +350,8 @@ class Scheduler:
         self._update_frontier()
         self._envelopes.order_envelopes(self._second, self.frontier, pacer.lag_seconds)
         self.is_leasing = self._should_lease()
-        second_count = pacer.choose_frame_seconds(is_leased=self.is_leasing)
+        is_full = self._sweep.is_active or self.estimate_load() > tuning.MAX_SHORT_FRAME_LOAD
+        second_count = pacer.choose_frame_seconds(is_leased=self.is_leasing, is_full=is_full)
         if not self.table.reachable_count:
             second_count = pacer.max_frame_seconds
         if self._envelopes.detector.is_shaking:
@@ -402,10 +402,6 @@ class Scheduler:
         self._max_call_share = min(max(share, tuning.MIN_SHARE), 1.0)
         if pacer.lag_seconds > BEACON_PERIOD_SECONDS:
             self._overflow_second = second
-        # One round of double blocks saves a packet per sensor, which drains a full link's lag.
-        is_full = _MIN_FULL_LOAD < self.estimate_load() <= tuning.MAX_LEASED_LOAD
-        if pacer.has_steady_lag(second) and is_full and not self._sweep.is_active:
-            self._sweep.grid_second = second + second_count
         self._update_sweep(frame)
         self._commit_frame(frame)
         self.frame_seconds = second_count
@@ -473,13 +469,13 @@ class Scheduler:
             or self.frontier < second - length - self._max_age
             or any(row.rate.has_unknown_grant for row in changed)
             or self._sweep.is_active
-            or second < self._sweep.grid_second + length
         ):
             return False
         if self.is_leasing:
             has_queue = self._pacer.queue_seconds > tuning.MAX_QUEUE_SECONDS
             return not has_queue and self._pacer.lag_seconds <= length // 2
-        if second < self._overflow_second + length:
+        has_queue = self._pacer.queue_seconds > tuning.MAX_INITIAL_QUEUE_SECONDS
+        if has_queue or second < self._overflow_second + length:
             return False
         # A lease also reserves the cells of unsent commands, whose sensors still need grants.
         standing_count = sum(map(self._is_standing, table.rows))

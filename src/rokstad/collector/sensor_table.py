@@ -195,7 +195,7 @@ class SensorRow:
         """Note a decoded block of `span` block lengths. A short one says little."""
         self.block_count = min(self.block_count + 1, _MEMORY_BLOCKS)
         weight = min(span, 1.0)
-        self.body_size += (body_size / span - self.body_size) * weight * 2 / 3
+        self.body_size += (body_size / span - self.body_size) * (1 - 3.0**-span)
         self.retry_count += (retry_count - self.retry_count) / self.block_count
         self.airtime_us += (
             (self.unaccounted_us / span - self.airtime_us) * weight / self.block_count

@@ -31,10 +31,10 @@ from rokstad.protocol.schedule import RETRY_SECONDS
 _MAX_REFUSALS = 6
 # A fragment that leaves a rest has at least this many bytes, and twice the packet overhead more.
 _MIN_FRAGMENT_BYTES = 12
+# A truncated message takes at least this many times the airtime of a packet without a body.
+_MIN_TRUNCATED_CELLS = 3.5
 # The bits of the body of a newest reading that is a small index, and of any.
 _NEWEST_BITS = (24, 104)
-# A block that starts this many block lengths ago can have a trailer.
-_TRAILER_AGE_BLOCKS = 1.6
 # The usual sizes of a command and of an admission.
 _COMMAND_BYTES, _ADMISSION_BYTES = 10, 5
 
@@ -206,16 +206,27 @@ class FrameService:
             min_size = get_min_size(grant.terms) + INTRODUCTION_BYTES
             size = max(builder.get_max_size(block.end), cut_size, min_size)
             grant = replace(grant, size=min(grant.size, size))
-        if is_added := self._add_grant(grant):
+        if is_added := self._add_grant(grant) or self._add_truncated_message(grant):
             self._blocks.setdefault(row.address, []).append(block)
         return is_added
+
+    def _add_truncated_message(self, grant: Grant) -> bool:
+        """Let a backlog's message take a large rest of a second. A fragment will complete it."""
+        if not (self._finder.sweep.is_active and grant.terms.kind == GrantKind.CONTINUATION):
+            return False
+        # The beacon grows with the grant.
+        size, get_cell = self._builder.get_max_size(grant.end) - 2, self._airtime.get_cell
+        is_large = get_cell(size) > _MIN_TRUNCATED_CELLS * get_cell(HEADER_BYTES)
+        return is_large and size < grant.size and self._add_grant(replace(grant, size=size))
 
     def _needs_trailer(self, row: SensorRow, block: BlockId) -> bool:
         """Return whether the newest reading could be too old before the sensor's next block."""
         second, length = self._context.second, self._finder.grid.block_length
+        sweep = self._finder.sweep
+        interval = min(sweep.length, sweep.round_seconds) if sweep.is_active else length
         return (
             self._sizer.allows_trailer(row.address)
-            and second - block.start >= _TRAILER_AGE_BLOCKS * length
+            and second - block.end + interval >= self._finder.newest_interval
             and second - row.series.known_end >= length // 2
             and second - block.end >= length // 8
         )

@@ -18,7 +18,7 @@ from rokstad.protocol.fields import get_min_packet_size
 from rokstad.structs import compiled_tuple
 
 # Up to this length, the margin for a block's fluctuations also serves the search.
-_SHORT_BLOCK_SYMBOLS = 60
+SHORT_BLOCK_SYMBOLS = 60
 # The part of the demand's spread that is the randomness of the search.
 _SEARCH_SPREAD_BITS = 2.8
 # The median is below the code length, since a failed search is repeated with more neighbours.
@@ -59,7 +59,7 @@ def create_demand(cost_bits: float, deviation: float, length: int, caution: floa
     `caution` moves the median by that many spreads.
     """
     spread = math.hypot(tuning.DEMAND_SPREAD * deviation, _SEARCH_SPREAD_BITS)
-    search_bits = tuning.SEARCH_BITS_PER_SYMBOL * max(0, length - _SHORT_BLOCK_SYMBOLS)
+    search_bits = tuning.SEARCH_BITS_PER_SYMBOL * max(0, length - SHORT_BLOCK_SYMBOLS)
     return Demand(cost_bits + search_bits - _DISCOUNT_BITS + caution * spread, spread)
 
 

@@ -4,6 +4,10 @@ A backlog is collected in rounds. In each, every sensor sends one block, and the
 evenly staggered, so that each finds most of its seconds decoded for most neighbours. A longer block
 saves packet overhead, but a round must not outlast the interval of the newest readings, which its
 packets carry. So the block length follows the measured throughput.
+
+The sensors keep the order of the grid. Long blocks move their ends ahead of it by a growing
+*shift*, and the sweep ends when that is a multiple of the block length. So it saves a whole number
+of packets per sensor, and the return to the grid takes no short block.
 """
 
 import math
@@ -21,17 +25,17 @@ from rokstad.protocol.schedule import BEACON_PERIOD_SECONDS, Airtime, BlockGrid
 _MEMORY_SECONDS = 30
 # A rise of the readings' cost makes the rounds longer once it has lasted for about this many.
 _OVERLOAD_SECONDS = 1800
+# Until the shift is complete, blocks are at least this many block lengths long.
+_MIN_STRETCH = 1.1
 # A round takes this share of the newest readings' age limit: at least, and at most.
 _MIN_ROUND_SHARE, _MAX_ROUND_SHARE = 0.7, 0.98
-# The sweep ends once its blocks start at most this many block lengths ago.
-_FINAL_BLOCKS = 1.5
 
 
 class Sweep:
     """While it `is_active`, the blocks of the frontier have `length` seconds, and ignore the grid.
 
     A round then takes `round_seconds`, so that few newest readings exceed `max_newest_age`, unless
-    the link is overloaded. Otherwise, a block skips one boundary that is before `grid_second`.
+    the link is overloaded.
     """
 
     def __init__(self, grid: BlockGrid, airtime: Airtime, max_newest_age: int) -> None:
@@ -39,13 +43,14 @@ class Sweep:
         self._target_seconds = float(max_newest_age)
         self._airtime, self._bytes_per_second = airtime, airtime.budget.bytes_per_second
         self._max_length = tuning.MAX_SWEEP_BLOCKS * grid.block_length
-        self._rank_count = math.ceil(len(grid.positions) / grid.block_length)
-        self.is_active, self.grid_second = False, -UNBOUNDED
+        self.is_active = False
         self.length, self.round_seconds = float(self._max_length), self._target_seconds
         # By how much a round may exceed the time that `max_newest_age` allows.
         self.round_factor = 1.0
-        # The earliest end of the next blocks, and the fraction of the rotation that ends there.
-        self._head, self._phase = 0, 0.0
+        # The earliest end of the next blocks, and the shift that is to be added after it.
+        self._head, self._remaining_shift = 0, 0.0
+        # The head at which the shift was complete. The blocks of the next round are still long.
+        self._grid_second = -UNBOUNDED
         # Decaying sums over the new blocks, and the airtime that grows with their lengths.
         self._block_count = self._reading_count = self._byte_count = self._variable_seconds = 0.0
         # The same for the beacons, whose airtime grows with the number of blocks.
@@ -55,13 +60,16 @@ class Sweep:
 
     def find_end(self, address: int, start: int) -> int:
         """Return the end of the sensor's block from `start`. One behind the frontier has it too."""
-        length = self._grid.block_length
+        length, head, shift = self._grid.block_length, self._head, self._remaining_shift
         # Ends are rounded up, so the next one can be a fraction of a second before the head.
-        earliest = max(start + length // 2, self._head - 1 if self.is_active else start)
-        phase, rank = self._grid.positions[address]
-        fraction = (phase + rank / self._rank_count) / length - self._phase
-        round_count = math.ceil((earliest - self._head) / self.length - fraction)
-        return self._head + math.ceil((round_count + fraction) * self.length)
+        earliest = max(start + length // 2, head - 1 if self.is_active else start)
+        stretch, max_shift = self.length / length, shift if self.is_active else math.inf
+        # The distances from the head, in seconds of the grid, to `earliest` and to the end.
+        first = max((earliest - 1 - head) / stretch, earliest - 1 - head - max_shift)
+        distance = first + (self._grid.positions[address].phase - head - shift - first) % -length
+        distance += length
+        offset = math.ceil(round(min(distance * stretch, distance + max_shift), 6))
+        return max(head + offset, earliest)
 
     def record_frame(
         self,
@@ -117,27 +125,42 @@ class Sweep:
         `usual_cost` is the airtime per reading before the backlog, without that per packet.
         """
         head, length = second - lag_seconds, self._grid.block_length
-        # Rounds raise the ages, so a link with spare airtime drains a short lag without them.
-        min_lag = length // 2 if load > tuning.USABLE_LOAD else length
-        if lag_seconds >= min_lag and (not self.is_active or head < self._head - self._max_length):
+        # Rounds raise the ages, so they start only if the lag would make more readings late. Their
+        # number is the lag's square over twice the share of the airtime that drains it.
+        spare_share = max(tuning.MAX_POLLED_LOAD - load, tuning.MIN_SPARE_SHARE)
+        max_lag = length * math.sqrt(tuning.SWEEP_LATE_BLOCKS * spare_share)
+        has_moved = not self.is_active or head < self._head - self._max_length
+        if lag_seconds >= min(max_lag, length) and has_moved:
             self._start_rounds(head)
             self._lasting_cost = usual_cost
             limit = self._max_newest_age
             self._target_seconds = max(limit - retry_seconds, _MIN_ROUND_SHARE * limit)
         elif not self.is_active:
             return
-        age = lag_seconds + self._reading_count / max(self._block_count, 1)
-        is_current = age <= _FINAL_BLOCKS * length and lag_seconds < length / 4
-        if is_current and load <= tuning.MAX_LEASED_LOAD:
-            self.is_active, self.grid_second = False, second + 1
-            self.length, self.round_seconds = self._max_length, self._target_seconds
-        else:
+        self._move_head(max(head, self._head), lag_seconds - tuning.FINAL_LAG_SHARE * max_lag)
+        if self.is_active:
             packet_seconds += self._beacon_seconds / max(self._block_count, 1)
-            self._fit_length(max(head, self._head), lag_seconds, sensor_count, packet_seconds)
+            self._fit_length(lag_seconds, sensor_count, packet_seconds)
+        else:
+            self.length, self.round_seconds = self._max_length, self._target_seconds
+
+    def _move_head(self, head: int, min_shift: float) -> None:
+        """Aim for the first return to the grid after a further shift of `min_shift`."""
+        length = self._grid.block_length
+        shift = self._remaining_shift - (head - self._head) * (1 - length / self.length)
+        shift = max(shift, 0.0)
+        shift += length * math.ceil((min_shift - shift) / length)
+        if shift < 0:
+            # The link has the airtime for shorter blocks, which return to the grid at once.
+            head, shift = head + round(shift), 0.0
+        if shift or self._remaining_shift:
+            self._grid_second = head
+        self._head, self._remaining_shift = head, shift
+        self.is_active = shift > 0 or head < self._grid_second + length
 
     def _start_rounds(self, head: int) -> None:
         """Leave the grid at `head`, in the order that the sensors have there."""
-        self.is_active, self._head, self._phase = True, head, head / self._grid.block_length % 1
+        self.is_active, self._head, self._remaining_shift = True, head, 0.0
         self._block_count = self._reading_count = self._byte_count = self._variable_seconds = 0.0
         self._beacon_seconds = 0.0
 
@@ -145,10 +168,7 @@ class Sweep:
         """Return the recent seconds of airtime per reading, without those per packet."""
         return min(self._variable_seconds / max(self._reading_count, 1), 1.0)
 
-    def _fit_length(
-        self, head: int, lag_seconds: int, sensor_count: int, packet_seconds: float
-    ) -> None:
-        self._head, self._phase = head, (self._phase + (head - self._head) / self.length) % 1
+    def _fit_length(self, lag_seconds: int, sensor_count: int, packet_seconds: float) -> None:
         # A round takes `fixed_seconds`, and `slope` seconds for each second of its blocks.
         fixed_seconds, block_length = sensor_count * packet_seconds, self._grid.block_length
         slope = max(sensor_count * self._get_cost(), 1e-3)
@@ -157,12 +177,12 @@ class Sweep:
         timely_length = (target_seconds - fixed_seconds) / slope
         draining_length = fixed_seconds / max(1 / tuning.MIN_SWEEP_SPEED - lasting_slope, 1e-3)
         # Near the present, the ends move closer together, so that none waits for its samples.
-        max_length: float = min(
-            block_length + tuning.SWEEP_LAG_GAIN * lag_seconds, self._max_length
-        )
+        min_length = _MIN_STRETCH * block_length
+        shift = max(tuning.SWEEP_LAG_GAIN * lag_seconds, tuning.SHIFT_GAIN * self._remaining_shift)
+        max_length: float = min(min_length + shift, self._max_length)
         # No packet crosses a second, so large ones waste more at its end than they save.
         max_size = tuning.SWEEP_PAYLOAD_FACTOR * math.sqrt(packet_seconds) * self._bytes_per_second
         if self._byte_count > 0:
             max_length = min(max_length, max_size * self._reading_count / self._byte_count)
-        self.length = max(min(max(timely_length, draining_length), max_length), block_length)
+        self.length = max(min(max(timely_length, draining_length), max_length), min_length)
         self.round_seconds = max(fixed_seconds + lasting_slope * self.length, target_seconds)

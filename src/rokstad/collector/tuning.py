@@ -12,6 +12,8 @@ LASTING_LATE_SHARE = 0.004
 KEEPALIVE_SHARE = 0.5
 # The lease is not renewed while the blocks of more seconds than this wait for airtime.
 MAX_QUEUE_SECONDS = 2
+# No lease starts while those of more than this wait, since it leaves them little airtime.
+MAX_INITIAL_QUEUE_SECONDS = 0.5
 # The lease is not renewed while the live blocks need more than this share of the airtime.
 # The estimate includes a single grant per block, which a lease saves.
 MAX_LEASED_LOAD = 1.1
@@ -40,7 +42,7 @@ FRONTIER_BLOCKS = 4
 # A backlog's blocks are at most about this many block lengths long.
 MAX_SWEEP_BLOCKS = 7
 # A long block takes at most this share of the airtime that a second has free.
-MAX_PACKET_SHARE = 0.6
+MAX_PACKET_SHARE = 0.8
 # A backlog's rounds are so long that newest readings exceed twice `max_age` for this share of time.
 LATE_NEWEST_SHARE = 0.006
 # A round becomes shorter by this multiple of its sensors' mean excess over that share.
@@ -49,14 +51,25 @@ ROUND_GAIN = 2.0
 MIN_SWEEP_SPEED = 1.45
 # A backlog's blocks exceed the block length by at most this multiple of their lag.
 SWEEP_LAG_GAIN = 2
+# They also exceed it by at most this multiple of the shift that remains until the grid is reached.
+SHIFT_GAIN = 1.0
+# The load up to which single grants drain a lag. Beyond it, they are assumed to leave this share.
+MAX_POLLED_LOAD = 0.95
+MIN_SPARE_SHARE = 0.03
+# Rounds start once a lag would make half this many blocks per sensor late while it drains.
+SWEEP_LATE_BLOCKS = 3
+# They end with this share of that lag.
+FINAL_LAG_SHARE = 0.5
+# Above this load, a frame without a lease has two beacon periods at least.
+MAX_SHORT_FRAME_LOAD = 0.75
 # The mean payload of a backlog's packets is at most this multiple of the geometric mean of a second
 # and a packet's fixed airtime.
-SWEEP_PAYLOAD_FACTOR = 0.9
+SWEEP_PAYLOAD_FACTOR = 1.4
 # A sensor is asked for its newest reading once its last trailer is this many rounds old.
-TRAILER_TIMEOUT_ROUNDS = 1.2
+TRAILER_TIMEOUT_ROUNDS = 1.35
 # After shaking, whose envelopes have stated the offsets, rounds and that timeout are this much
 # longer.
-SHAKEN_ROUND_FACTOR = 1.5
+SHAKEN_ROUND_FACTOR = 1.4
 # Newest readings are requested so early that loss delays this share beyond twice `max_age`.
 NEWEST_LATE_PROBABILITY = 0.003
 # All sensors report an envelope once the lag has grown by this many block lengths.
@@ -74,6 +87,10 @@ WEAK_PATH_EVIDENCE = 11.0
 QUICK_SEARCH_NODES = 12
 # The nodes per symbol of the search that precedes a request for more bits.
 THOROUGH_SEARCH_NODES = 130
+# A thorough search of a long block gets this many more nodes per symbol beyond a short block's.
+DEEP_SEARCH_NODES = 1000
+# All such searches together take at most this many of those nodes per symbol.
+DEEP_SEARCH_BUDGET = 120
 # The candidates that a thorough search may test.
 THOROUGH_SEARCH_TESTS = 3
 # A backlog's failed syndrome waits at most this long for predecessors, on a link without loss.
@@ -104,7 +121,7 @@ UNTRIED_RATE_COMMANDS = 1.2
 # A model has failed once this many seconds' worth of its blocks are undecoded, without a cause.
 OUTDATED_MODEL_SECONDS = 1.5
 # The margin per symbol that bounds the search's effort in a long block, in bits.
-SEARCH_BITS_PER_SYMBOL = 0.16
+SEARCH_BITS_PER_SYMBOL = 0.12
 # Of that margin, this much per symbol goes to the block's last symbols.
 TAIL_MARGIN_BITS = 0.05
 # Blocks below this many bits per reading may be long even if their model is young.
@@ -117,6 +134,8 @@ INCREMENT_DEVIATIONS = 1.9
 INCREMENT_STEP_BITS = 7.0
 # With ample airtime, a syndrome of a fixed size must be this much smaller than a message.
 FIXED_SIZE_PENALTY = 0.15
+# While most syndromes of its kind fail, it must be this much smaller in addition.
+FAILING_PENALTY = 0.6
 # A standing grant's unused airtime costs the link's load to this power, per bit.
 STANDING_PRICE_EXPONENT = 4
 # The least spread of the bits that a standing grant must hold.
