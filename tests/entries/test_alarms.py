@@ -1,6 +1,8 @@
 """Alarms of entered and computed sensors."""
 
+import random
 import time
+from itertools import groupby
 
 import numpy as np
 import pytest
@@ -246,3 +248,27 @@ async def test_setting_a_critical_limit_states_its_delay(expression, expected_de
     )
     assert expected_delay in change.delay and change.message.endswith(change.delay)
     assert ("an edge collector cannot warn of it" in change.message) == bool(expected_delay)
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("expression", ['2 * "p"', '2 * "p" + "baro"'])
+async def test_occurrences_equal_one_pass_in_any_order_and_through_failovers(expression, seed):
+    rng = random.Random(seed)
+    persistence = rng.choice([0, 3])
+    node = await create_node("c", expression, high=20, persistence_seconds=persistence)
+    values = np.repeat([0, *rng.choices([0, 30], k=99)], rng.choices([1, 2, 4], k=100))[:150]
+    blocks = [(name, start) for name in ("p", "baro") for start in range(0, values.size, 10)]
+    for name, start in sorted(blocks, key=lambda block: block[1] + rng.randrange(50)):
+        if (ahead := start + rng.randrange(40)) < values.size and rng.random() < 0.3:
+            await node.write_records("L", [NewestReading(0, ahead, int(values[ahead]))])
+        await node.collect_values(name, start, values[start : start + 10] * (name == "p"))
+        if rng.random() < 0.2:
+            node.begin_epoch()
+        if rng.random() < 0.7:
+            await node.evaluate_alarms()
+    await node.evaluate_alarms()
+    lengths = [len(list(run)) for value, run in groupby(values) if value]
+    [alarm] = node.workers[GROUP].state.table.get_open_alarms()
+    assert alarm.occurrence_count == sum(length >= persistence for length in lengths)
+    assert alarm.is_active == bool(values[-1] and lengths[-1] >= persistence)
+    assert len({event.id for event in node.events}) == len(node.events)

@@ -1,11 +1,13 @@
 """Ordered streams of entered and computed sensors."""
 
 import asyncio
+import json
 import random
 
 import pytest
 
 from rokstad.delivery.cursor import LATEST, Cursor
+from rokstad.delivery.formats import NdjsonEncoder
 from rokstad.delivery.schemas import get_stream_schema
 from rokstad.delivery.selection import Selection
 from rokstad.protocol.inventory import SensorInfo
@@ -144,6 +146,32 @@ async def test_waiting_stream_gets_a_computed_entry_with_its_bound():
             pass
     await batches.aclose()
     assert list_rows(batch.readings, "value", "error_bound") == [("c", 0, 7.0, pytest.approx(1))]
+
+
+@pytest.mark.parametrize("sensor_ids", [("c",), ("c", "p", "level")])
+async def test_ndjson_has_the_states_and_bounds_of_mixed_rows(sensor_ids):
+    node, schema = LiveNode(SENSORS), get_stream_schema(["is_invalid", "error_bound", "flag"])
+    node.set_formula("c", 'ln("p")')
+    await node.collect_values("p", 0, [-1, float("nan"), 1])
+    await node.enter_rows(("level", 5, -9999.0))
+    batches, rows = node.delivery.follow_stream(Cursor(Selection(sensor_ids)), schema), {}
+    async with asyncio.timeout(60):
+        while len(rows) < {1: 3, 3: 7}[len(sensor_ids)]:
+            batch = await anext(batches)
+            text = b"".join(NdjsonEncoder().encode_batch(batch.readings, batch.checkpoint))
+            for row in map(json.loads, text.splitlines()[:-1]):
+                rows[row["sensor_id"], row["timestamp"][-2]] = row
+    await batches.aclose()
+    computed = [rows["c", second] for second in "012"]
+    assert [each["state"] for each in computed] == ["invalid", "no_reading", "ok"]
+    assert [each["error_bound"] for each in computed] == [
+        None,
+        None,
+        pytest.approx(0.694, abs=1e-3),
+    ]
+    if len(sensor_ids) > 1:
+        assert (rows["level", "5"]["is_invalid"], rows["level", "5"]["error_bound"]) == (True, 0)
+        assert (rows["p", "2"]["value"], rows["p", "2"]["error_bound"]) == (0.999, 0.5)
 
 
 FORMULAS = {

@@ -241,9 +241,10 @@ class ServedLinks:
         )
 
     def has_urgent_news(self, polls: Mapping[str, LinkPoll]) -> bool:
-        """Return whether the sender of `polls` is new, or lacks a crossing or an entry."""
+        """Return whether `polls` have new positions, or their sender lacks a crossing or entry."""
         return any(
-            poll.entry_revision != served.entries.revision
+            poll.known_version is None
+            or poll.entry_revision != served.entries.revision
             or served.early.has_urgent_record(poll.early_sequence or 0)
             for link, poll in polls.items()
             if (served := self.links.get(link))
