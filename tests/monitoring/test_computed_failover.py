@@ -126,7 +126,7 @@ def run(tmp_path_factory):
             delays=delays,
             streamed=streamed,
             queried=queried,
-            changed=changed,
+            changed=changed.copy(),
             messages=messages,
             webhook=webhook,
             alarms=list_alarms(),
@@ -199,3 +199,11 @@ def test_tail_follows_a_computed_sensor(run):
         finally:
             process.terminate()
     assert "2.4" in line
+
+
+def test_client_gets_no_rows_for_an_announced_withdrawal(run):
+    period = {"start": convert_time(START - 10**8), "end": convert_time(START)}
+    with run.cluster.create_client() as client:
+        client.withdraw_entries("weir", reason="wrong sensor", **period)
+        for sensor_id in ("weir", "flow"):
+            assert not client.read_readings(sensor=sensor_id, **period).num_rows

@@ -234,10 +234,10 @@ class Client(EntryMethods):
             snapshot = reader.schema.metadata[SNAPSHOT_KEY].decode()
             revision = int(reader.schema.metadata[REVISION_KEY])
             for batch in reader:
-                if not batch.num_rows:
-                    continue
-                if batch.schema == PACKED_SCHEMA:
+                if batch.num_rows and batch.schema == PACKED_SCHEMA:
                     batch = unpack_readings(batch, schema)
+                if not batch.num_rows:  # Also a page whose entries were all withdrawn.
+                    continue
                 if remaining_row_count is not None:
                     remaining_row_count -= batch.num_rows
                 body["snapshot"] = snapshot
