@@ -8,7 +8,7 @@ from rokstad.delivery.messages import GatherRequest
 from rokstad.delivery.packed_readings import unpack_readings
 from rokstad.delivery.schemas import decode_dictionaries
 from rokstad.delivery.serving import calls
-from rokstad.delivery.snapshots import decode_snapshot
+from rokstad.delivery.snapshots import ResultChangedError, decode_snapshot
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import SeriesStart
@@ -57,6 +57,32 @@ async def test_write_never_changes_a_radio_reading():
     # This device had not reported its first sample when its history was loaded.
     await collect_readings(node, 1, 9)
     assert await node.read_rows("q") == [("q", 9, 0.0), ("q", 10, 0.0)]
+
+
+async def test_earlier_first_sample_is_a_revision_and_its_entries_are_listed_as_hidden():
+    node = await create_node()
+    before = await node.plan_query()
+    snapshot = decode_snapshot(before.encode_snapshot())
+    await collect_readings(node, 0, 80)
+    node.begin_epoch()
+    for _ in range(2):
+        assert (await node.plan_query()).entry_revisions == {"L": before.entry_revisions["L"] + 1}
+    assert ("p", 90, -2.5) not in await node.read_rows("p")
+    versions = await node.writer.list_versions("p", 0, 100)
+    assert [(each.second, each.state) for each in versions] == [(90, "hidden"), (0, "current")]
+    overlap, _ = await node.writer.list_loads()
+    assert (overlap.kind, overlap.start, overlap.end) == ("overlap", 80, 91)
+    with pytest.raises(InvalidInputError, match="is an overlap"):
+        await node.writer.withdraw_load(overlap.load_id, AUTHOR)
+    plan = await node.plan_query(entry_revisions=snapshot.entry_revisions)
+    with pytest.raises(ResultChangedError):
+        plan.continue_result(await node.delivery.get_catalog(), ("p", 0), snapshot)
+
+
+async def test_earlier_first_sample_that_hides_no_entry_is_no_revision():
+    node = await create_node()
+    await collect_readings(node, 0, 91)
+    assert (await node.plan_query()).entry_revisions == {"L": 1}
 
 
 async def test_interval_with_entries_and_radio_readings_is_one_row():

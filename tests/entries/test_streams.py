@@ -69,6 +69,30 @@ async def test_history_precedes_the_radio_readings_or_is_announced():
     assert await late.drain_rows() == [("p", 10, 1.25), ("p", 100, 0.0)]
 
 
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+async def test_earlier_first_sample_announces_the_delivered_entries_that_it_hides(is_withdrawn):
+    node = LiveNode(SENSORS)
+    node.set_formula("double", '2 * "p"')
+    await node.enter_rows(("p", 10, 1.25), ("p", 20, 2.5))
+    consumer = await node.open_consumer("p", "double")
+    assert ("p", 20, 2.5) in await consumer.drain_rows()
+    if is_withdrawn:
+        await node.writer.withdraw_entries("p", 20, 21, AUTHOR)
+        await consumer.drain_rows()
+        consumer.take_changed()
+    revision = consumer.checkpoint.revision
+    await node.collect_values("p", 15, [0] * 7, series_start=15)
+    rows = await consumer.drain_rows()
+    await node.delivery.served.links["L"].boundary_check
+    assert ("p", 21, 0.0) in rows + await consumer.drain_rows()
+    changed = consumer.take_changed()
+    assert ("p", 15, 21) in changed and {each[:2] for each in changed} == {
+        ("p", 15),
+        ("double", 15),
+    }
+    assert consumer.checkpoint.revision == revision + 1
+
+
 async def test_latest_begins_at_the_newest_row_of_each_kind_of_sensor():
     node = LiveNode(SENSORS)
     node.set_formula("sum", '"p" + "baro"')

@@ -2,7 +2,6 @@
 
 from dataclasses import dataclass, field
 from datetime import datetime
-from typing import Literal
 
 import msgspec
 import numpy as np
@@ -11,6 +10,7 @@ import pyarrow as pa
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.delivery.views import JsonFloat
 from rokstad.errors import DECODE_ERRORS, ConflictError, InvalidInputError
+from rokstad.series.entries import EntryState, LoadKind
 
 BATCH_PATH = "/api/v1/loads/batches"
 # With these, a batch is under the size limit of a body even if it does not compress.
@@ -57,7 +57,7 @@ class LoadView:
     """One write. Its readings are within `[start, end)`."""
 
     load_id: str
-    kind: Literal["load", "correction", "withdrawal"]
+    kind: LoadKind
     user: str
     recorded_at: datetime
     reason: str
@@ -83,7 +83,7 @@ class EntryView:
 
     timestamp: datetime
     value: JsonFloat | None
-    state: Literal["current", "corrected", "withdrawn"]
+    state: EntryState
     load_id: str
     user: str
     recorded_at: datetime

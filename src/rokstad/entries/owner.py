@@ -1,6 +1,7 @@
 """An owner's side of the write path: it stages parts, and commits loads one at a time."""
 
 import asyncio
+import dataclasses
 import secrets
 import time
 from collections import defaultdict
@@ -10,6 +11,7 @@ from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
+from rokstad.configuration.register import Author
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.owned import ServedLink
 from rokstad.delivery.serving.service import DeliveryService
@@ -27,7 +29,7 @@ from rokstad.protocol.records import (
 )
 from rokstad.protocol.seconds import MIN_SECOND, format_time
 from rokstad.series.entries import EntryVersion, LoadInfo, LoadResult
-from rokstad.series.entry_commits import HAS_ENTRIES_RECORD, Commit, encode_page
+from rokstad.series.entry_commits import HAS_ENTRIES_RECORD, Commit, Load, encode_page
 from rokstad.series.entry_index import EntryIndex
 from rokstad.series.entry_reader import EntryReader
 from rokstad.steps import Steps
@@ -42,6 +44,7 @@ _MAX_PAGE_BYTES = 4 << 20
 _STAGING_WRITE_COUNT = 2
 # A load leaves this much of the disk to the live readings: about a day of them.
 _RESERVED_BYTES = 1 << 30
+_OVERLAP_REASON = "the device's first sample has moved, and its readings hide the entries after it"
 
 
 @dataclass
@@ -76,6 +79,7 @@ class EntryHandlers:
         self._served, self._delivery = delivery.served, delivery
         self._journals = WeakKeyDictionary[object, _Journal]()
         self._staging_slots = asyncio.Semaphore(_STAGING_WRITE_COUNT)
+        self._served.commit_boundaries = self._commit_boundaries
         calls.STAGE.register_handler(context.transport, self._stage_parts)
         calls.COMMIT.register_handler(context.transport, self._answer_commit)
         calls.LOADS.register_handler(context.transport, self._list_loads)
@@ -107,10 +111,31 @@ class EntryHandlers:
         )
 
     async def _list_versions(self, request: calls.ListRequest) -> list[EntryVersion]:
-        reader = await (await self._served.confirm_link(request.link)).entries.create_reader()
-        return await self._delivery.query_workers.run_function(
-            reader.list_versions, request.sensor_ids[0], request.start, request.end, request.limit
+        served, sensor_id = await self._served.confirm_link(request.link), request.sensor_ids[0]
+        addresses = [each.address for each in served.source.sensors if each.sensor_id == sensor_id]
+        await self._served.confirm_boundaries(served, addresses)
+        reader = await served.entries.create_reader()
+        ranges = [served.source.get_series(each).get_entry_range() for each in addresses]
+        versions = await self._delivery.query_workers.run_function(
+            reader.list_versions, sensor_id, request.start, request.end, request.limit
         )
+        return [
+            dataclasses.replace(each, state="hidden")
+            if each.state == "current" and not any(lo <= each.second < hi for lo, hi in ranges)
+            else each
+            for each in versions
+        ]
+
+    async def _commit_boundaries(self, served: ServedLink) -> None:
+        journal = self._get_journal(served)
+        async with journal.lock:
+            await self._confirm_journal(served, journal)
+            index, addresses = await served.entries.get_index(), range(len(served.source.sensors))
+            if boundaries := served.list_moved_boundaries(index, addresses):
+                author = Author("rokstad", int(time.time()), _OVERLAP_REASON)
+                load = Load(secrets.token_hex(8), "overlap", author, "", secrets.randbits(63))
+                commit = Commit(load, boundaries=boundaries)
+                await self._write_commit(served, journal, commit, index.revision)
 
     async def _answer_commit(self, request: calls.CommitRequest) -> calls.CommitReply:
         served = self._served.get_link(request.link)
@@ -128,16 +153,17 @@ class EntryHandlers:
             if commit and not request.is_dry_run:
                 result = reply.result
                 counts = result.new_count, result.unchanged_count, result.conflict_count
-                commit = replace(
-                    commit,
-                    epoch_number=served.owned.epoch.number,
-                    revision=stored.revision + 1,
-                    counts=(result.row_count, *counts),
-                )
-                _append_commit(journal, commit)
-                await self._confirm_journal(served, journal)
+                commit = replace(commit, counts=(result.row_count, *counts))
+                await self._write_commit(served, journal, commit, stored.revision)
                 result.is_stored = True
             return reply
+
+    async def _write_commit(
+        self, served: ServedLink, journal: _Journal, commit: Commit, revision: int
+    ) -> None:
+        epoch_number = served.owned.epoch.number
+        _append_commit(journal, replace(commit, epoch_number=epoch_number, revision=revision + 1))
+        await self._confirm_journal(served, journal)
 
     async def _confirm_journal(self, served: ServedLink, journal: _Journal) -> None:
         """Return once the link's index has every commit, and the local store has its parts."""
@@ -222,6 +248,8 @@ class EntryHandlers:
             ]
             if any(commit.load.kind == "withdrawal" for commit in commits):
                 raise InvalidInputError(f"{load_id!r} is a withdrawal; load its entries again")
+            if any(commit.load.kind == "overlap" for commit in commits):
+                raise InvalidInputError(f"{load_id!r} is an overlap, which has no entries")
             reply.is_known = bool(commits)
             runs = [r for i in index.find_load(load_id or "") for r in index.list_changed_runs(i)]
         written_ids = {each.sensor_id for each in runs}

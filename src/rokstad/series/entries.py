@@ -10,7 +10,10 @@ MAX_BATCH_ROWS = 1 << 21
 # The number of conflicts that a result lists.
 MAX_LISTED_CONFLICTS = 20
 
-LoadKind = Literal["load", "correction", "withdrawal"]
+# An "overlap" is the owner's record that a device's readings cover entries, or no longer do.
+LoadKind = Literal["load", "correction", "withdrawal", "overlap"]
+# A "hidden" entry would be current, but a device or a formula supplies its second, or nothing does.
+EntryState = Literal["current", "corrected", "withdrawn", "hidden"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,7 +84,7 @@ class EntryVersion:
 
     second: int
     value: float
-    state: Literal["current", "corrected", "withdrawn"]
+    state: EntryState
     load_id: str
     user: str
     recorded_at: int

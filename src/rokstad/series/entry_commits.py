@@ -32,11 +32,19 @@ class Load(msgspec.Struct, frozen=True, array_like=True, gc=False):
     request_id: int
 
 
+class Boundary(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Entries now supply a sensor only before `second`, which has changed the rows of `run`."""
+
+    second: int
+    run: Run
+
+
 class Commit(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One link's share of a load.
 
     A write has the runs of its staged `parts` by key, or one small part `inline`. A withdrawal
     removes the earlier commits of `withdrawn_load_id`, or the earlier entries in `withdrawn_run`.
+    An overlap changes no entry: it gives a revision to the new `boundaries`.
     """
 
     load: Load
@@ -49,6 +57,7 @@ class Commit(msgspec.Struct, frozen=True, array_like=True, gc=False):
     revision: int = 0
     # The numbers of rows, of new rows, of unchanged rows and of corrected rows.
     counts: tuple[int, int, int, int] = (0, 0, 0, 0)
+    boundaries: list[Boundary] = []
 
     @property
     def rank(self) -> tuple[int, int, int]:
@@ -56,7 +65,9 @@ class Commit(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.epoch_number, self.revision, self.load.request_id
 
     def list_runs(self) -> list[Run]:
-        """Return the runs that it writes, or `withdrawn_run`."""
+        """Return the runs that it writes, `withdrawn_run`, or those of `boundaries`."""
+        if self.boundaries:
+            return [each.run for each in self.boundaries]
         if self.withdrawn_run:
             return [self.withdrawn_run]
         return (

@@ -13,7 +13,7 @@ import numpy as np
 from rokstad.arrays import BoolArray, IntArray
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from rokstad.series.entries import EntryChange, LoadInfo
-from rokstad.series.entry_commits import Commit
+from rokstad.series.entry_commits import Boundary, Commit
 from rokstad.storage.entry_parts import Run
 
 # The columns of a sensor's table of runs. `PART` indexes `EntryIndex.part_keys`.
@@ -42,6 +42,11 @@ class EntryIndex:
         self.part_keys: list[str] = []
         self.staged_commit_count = 0
         self._tables: dict[str, IntArray] = {}
+        # By sensor id: the end of all that was ever written, and the last `Boundary.second`.
+        self._ends: dict[str, int] = {}
+        self._boundary_seconds: dict[str, int] = {}
+        # Earlier revisions have rows that a device's readings have replaced since.
+        self.overlap_revision = 0
         # The indices of the commits, by load id and by request id.
         self._load_indices: dict[str, list[int]] = defaultdict(list)
         self._request_indices: dict[int, int] = {}
@@ -67,10 +72,17 @@ class EntryIndex:
         """Return whether any commit has written an entry of the sensor."""
         return sensor_id in self._tables
 
-    def get_end(self, sensor_id: str) -> int:
-        """Return a second at and after which the sensor has no entry."""
-        runs = self._tables.get(sensor_id, _NO_RUNS)
-        return int(runs[runs[:, PART] != WITHDRAWN, END].max(initial=MIN_SECOND))
+    def find_moved_boundary(self, sensor_id: str, second: int) -> Boundary | None:
+        """Return what no commit has announced, if entries supply the sensor before `second`.
+
+        Withdrawn entries count, since a stream that has delivered them is past their seconds.
+        """
+        end = self._ends.get(sensor_id, MIN_SECOND)
+        seconds = min(self._boundary_seconds.get(sensor_id, end), end), min(second, end)
+        if seconds[0] == seconds[1]:
+            return None
+        run = Run(sensor_id, min(seconds), max(seconds), 0)
+        return Boundary(second if second < end else MAX_SECOND, run)
 
     def get_sensor_version(self, sensor_id: str, revision: int) -> int:
         """Return a revision, up to `revision`, since which the sensor's entries are unchanged."""
@@ -174,6 +186,9 @@ class EntryIndex:
                 columns = entries.seconds.tolist(), entries.values.view(np.int64).tolist()
                 for sensor_id, second, bits in zip(ids, *columns, strict=True):
                     rows[sensor_id] += second, second + 1, 1, index, INLINE, bits
+            for boundary in commit.boundaries:
+                self._boundary_seconds[boundary.run.sensor_id] = boundary.second
+                self.overlap_revision = index + 1
             self.staged_commit_count += bool(commit.parts)
             for key, runs in commit.parts.items():
                 offset, part_index = 0, len(self.part_keys)
@@ -187,6 +202,8 @@ class EntryIndex:
         for sensor_id, values in rows.items():
             added = np.array(values, np.int64).reshape(-1, 6)
             self._tables[sensor_id] = np.vstack([self._tables.get(sensor_id, _NO_RUNS), added])
+            end = self._ends.get(sensor_id, MIN_SECOND)
+            self._ends[sensor_id] = int(added[added[:, PART] != WITHDRAWN, END].max(initial=end))
         # Readers take the revision first, so it changes last.
         self.commits += commits
 

@@ -70,7 +70,10 @@ class GatherHandlers:
             }
             revision = served.entries.revision
             if request.entry_revisions is not None:
-                revision = min(revision, request.entry_revisions.get(link, 0))
+                requested, index = request.entry_revisions.get(link, 0), served.entries.index
+                # Rows from before an overlap cannot be read again, so their result has changed.
+                if index is None or requested >= index.overlap_revision:
+                    revision = min(revision, requested)
             period = request.start, request.end
             addresses = () if request.is_device_query and is_radio_link(link) else ranges
             pieces = await self._entries.list_pieces(served, addresses, period, revision)
@@ -138,6 +141,10 @@ class GatherHandlers:
     ) -> AsyncIterator[tuple[str, ServedLink, list[StoredSeries]]]:
         """Yield the links that wait for no seal. The sender repeats the request for the others."""
         async for link, served in self._iterate_answerable(request):
+            try:
+                await self._served.confirm_boundaries(served, request.addresses[link])
+            except UnavailableError:
+                continue
             if not served.source.may_serve_rows(self._context.configuration):
                 continue
             installations = [

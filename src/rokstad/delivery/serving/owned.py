@@ -3,7 +3,8 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from contextlib import suppress
 from copy import copy
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
@@ -28,7 +29,10 @@ from rokstad.ownership.events import (
     SensorsEdited,
 )
 from rokstad.processes import wait_for_event
-from rokstad.series.entry_commits import HAS_ENTRIES_RECORD
+from rokstad.protocol.inventory import is_radio_link
+from rokstad.protocol.records import Block, LostRange, Record, SeriesStart
+from rokstad.series.entry_commits import HAS_ENTRIES_RECORD, Boundary
+from rokstad.series.entry_index import EntryIndex
 from rokstad.series.stored import SpanPlan
 
 # How long a query waits for a silent sensor to report its first sample, in units of max_age.
@@ -61,6 +65,9 @@ class ServedLink:
     latest: LatestSamples
     entries: LinkEntries = field(init=False)
     has_quorum: bool = True
+    # Whether a device's first sample or the entries have changed since `boundary_check` began.
+    are_boundaries_stale: bool = True
+    boundary_check: asyncio.Task[None] | None = None
     # None until the link's drift state is loaded.
     drift: DriftVerdicts | None = None
     # The monotonic nanoseconds of the last change that can affect a stream.
@@ -105,6 +112,32 @@ class ServedLink:
         if source is None or source.revision != revision:
             source = self._entry_source = EntrySource(self.source, revision)
         return source
+
+    @property
+    def may_have_overlaps(self) -> bool:
+        """Whether the link has entries and devices, and their complete records."""
+        is_complete = self.has_read_quorum and self.owned.restored_from is None
+        return bool(self.entries.revision) and is_complete and is_radio_link(self.owned.link)
+
+    def list_moved_boundaries(self, index: EntryIndex, addresses: Iterable[int]) -> list[Boundary]:
+        """Return the changes of the seconds that entries supply, as far as `index` lacks them."""
+        boundaries = []
+        for address in addresses:
+            if index.has_sensor(sensor_id := self.source.sensors[address].sensor_id):
+                start, end = self.source.get_series(address).get_entry_range()
+                if start < end and (boundary := index.find_moved_boundary(sensor_id, end)):
+                    boundaries.append(boundary)
+        return boundaries
+
+    def note_boundary_records(self, records: list[Record]) -> None:
+        """Set `are_boundaries_stale` if `records` can move a first sample. A repair has none."""
+        if self.entries.revision and not self.are_boundaries_stale:
+            starts = self.owned.summary.series_starts
+            self.are_boundaries_stale = not records or any(
+                type(each) is SeriesStart
+                or (isinstance(each, Block | LostRange) and each.stream_id not in starts)
+                for each in records
+            )
 
     def sample_idle_seconds(self) -> float:
         """Return the time since a call first saw the current link time."""
@@ -156,6 +189,8 @@ class ServedLinks:
     ) -> None:
         self._context, self._workers = context, workers
         self._entry_listeners: list[Callable[[str], None]] = []
+        # Commits the result of `list_moved_boundaries`. The write path of entries sets it.
+        self.commit_boundaries: Callable[[ServedLink], Awaitable[None]]
         self._data_plane = data_plane
         self.links: dict[str, ServedLink] = {}
         # By link, and by whether they wait only for a crossing, an entry or another owner.
@@ -176,6 +211,29 @@ class ServedLinks:
             raise UnavailableError("a majority of its replicas has not recovered")
         return served
 
+    async def confirm_boundaries(self, served: ServedLink, addresses: Collection[int]) -> None:
+        """Return once the revision covers each entry of `addresses` that a device has hidden."""
+        while served.may_have_overlaps and served.list_moved_boundaries(
+            await served.entries.get_index(), addresses
+        ):
+            await self.commit_boundaries(served)
+
+    def start_boundary_check(self, served: ServedLink) -> None:
+        """Run `confirm_boundaries` in the background, so that no live reading waits for it."""
+
+        async def check_boundaries() -> None:
+            with suppress(UnavailableError):
+                while served.are_boundaries_stale and served.may_have_overlaps:
+                    served.are_boundaries_stale = False
+                    await self.confirm_boundaries(served, range(len(served.source.sensors)))
+                if served.may_have_overlaps:
+                    return
+            served.are_boundaries_stale = True
+
+        is_idle = served.boundary_check is None or served.boundary_check.done()
+        if served.are_boundaries_stale and is_idle and served.may_have_overlaps:
+            served.boundary_check = asyncio.create_task(check_boundaries())
+
     def add_entry_listener(self, listener: Callable[[str], None]) -> None:
         """Call `listener`, which must not block, with each link that has new commits of entries."""
         self._entry_listeners.append(listener)
@@ -183,6 +241,7 @@ class ServedLinks:
     def publish_entries(self, served: ServedLink) -> None:
         """Announce the commits that have become durable."""
         if served.entries.scan_pages():
+            served.are_boundaries_stale = True
             self._announce_change(served.owned.link, is_urgent=True)
             for listener in self._entry_listeners:
                 listener(served.owned.link)
@@ -206,6 +265,7 @@ class ServedLinks:
             case RecordsCommitted() if event.link in self.links:
                 source = self.links[event.link].source
                 is_urgent = self.links[event.link].early.add_records(event.records)
+                self.links[event.link].note_boundary_records(event.records)
                 if not event.records or event.records[-1] == HAS_ENTRIES_RECORD:
                     self.publish_entries(self.links[event.link])
                 if not event.records:

@@ -88,6 +88,7 @@ class PollHandler:
                 continue
             if (poll.entry_revision or 0) > served.entries.revision and not served.has_read_quorum:
                 continue
+            self._served.start_boundary_check(served)
             answer = self._plan_answer(served, poll, remaining_rows)
             remaining_rows -= answer.row_count
             # "Nothing new" may be false without a quorum: another node may own the link by now.
