@@ -135,6 +135,7 @@ def test_registered_sensor_keeps_its_earlier_entries():
         ([Definition("x", '"P" * K')], "must be a finite number"),
         ([Definition("x", '"P" + "T" + z')], "attribute of both"),
         ([Definition("x", '"P" * "T".G')], "no attribute G, only x, y, z"),
+        ([Definition("x", '"P" - "manual".z')], "a position needs x, y and z"),
         ([Definition("x", '"P"', None, {"r0": 1})], "no constant 'r0'"),
         ([Definition("x", '"P" + "other"')], "must be in dam 'north'"),
         ([Definition("x", '"P"', max_age=-1)], "max_age"),

@@ -100,10 +100,15 @@ def _find_attribute_holder(name: str, sensor: SensorInfo, inputs: Sequence[Senso
 
 def _validate_attribute(sensor: SensorInfo, name: str) -> None:
     attributes = list_attributes(sensor)
-    if name not in attributes:
+    if name not in attributes and name in ("x", "y", "z"):
         raise InvalidInputError(
-            f"sensor {sensor.sensor_id!r} has no attribute {name[:80]}, only "
-            f"{', '.join(attributes)[:200] or 'its fields'}"
+            f"sensor {sensor.sensor_id!r} has no {name}, because a position needs x, y and z; use "
+            "an attribute instead, such as `rokstad instrument edit ID --attribute elevation=412.3`"
+        )
+    if name not in attributes:
+        others = f"only {', '.join(attributes)[:200]}" if attributes else "nor any other"
+        raise InvalidInputError(
+            f"sensor {sensor.sensor_id!r} has no attribute {name[:80]}, {others}"
         )
     if math.isnan(parse_attribute(attributes[name])):
         raise InvalidInputError(

@@ -55,11 +55,6 @@ class Piece(NamedTuple):
     inputs: tuple[Input, ...]
     intermediates: tuple[SensorInfo, ...] = ()
 
-    def map_changed_range(self, input_index: int, start: int, end: int) -> Range | None:
-        """Return the seconds of the piece that depend on `[start, end)` of an input."""
-        start, end = max(start, self.start), min(end + self.inputs[input_index].max_age, self.end)
-        return (start, end) if start < end else None
-
 
 class FormulaIndex:
     """The computed sensors of one inventory. Everything is resolved on first use."""
