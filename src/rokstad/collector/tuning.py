@@ -44,7 +44,7 @@ MAX_SWEEP_BLOCKS = 7
 # A long block takes at most this share of the airtime that a second has free.
 MAX_PACKET_SHARE = 0.8
 # A backlog's rounds are so long that newest readings exceed twice `max_age` for this share of time.
-LATE_NEWEST_SHARE = 0.006
+LATE_NEWEST_SHARE = 0.008
 # A round becomes shorter by this multiple of its sensors' mean excess over that share.
 ROUND_GAIN = 2.0
 # Rounds take longer if the backlog would otherwise advance at less than this multiple of real time.
@@ -90,11 +90,11 @@ THOROUGH_SEARCH_NODES = 130
 # A thorough search of a long block gets this many more nodes per symbol beyond a short block's.
 DEEP_SEARCH_NODES = 1000
 # All such searches together take at most this many of those nodes per symbol.
-DEEP_SEARCH_BUDGET = 120
+DEEP_SEARCH_BUDGET = 300
 # The candidates that a thorough search may test.
 THOROUGH_SEARCH_TESTS = 3
 # A backlog's failed syndrome waits at most this long for predecessors, on a link without loss.
-PREDECESSOR_WAIT_SECONDS = 10
+PREDECESSOR_WAIT_SECONDS = 12
 # A predecessor of a block ends within this last share of it.
 PREDECESSOR_SHARE = 0.04
 
@@ -121,7 +121,7 @@ UNTRIED_RATE_COMMANDS = 1.2
 # A model has failed once this many seconds' worth of its blocks are undecoded, without a cause.
 OUTDATED_MODEL_SECONDS = 1.5
 # The margin per symbol that bounds the search's effort in a long block, in bits.
-SEARCH_BITS_PER_SYMBOL = 0.12
+SEARCH_BITS_PER_SYMBOL = 0.1
 # Of that margin, this much per symbol goes to the block's last symbols.
 TAIL_MARGIN_BITS = 0.05
 # Blocks below this many bits per reading may be long even if their model is young.
