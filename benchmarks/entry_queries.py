@@ -82,6 +82,18 @@ def time_queries(client, options: argparse.Namespace) -> None:
     assert max(table["max"].to_pylist()) == np.nanmax(values)
 
 
+def load_periods(client, series, period_seconds: int) -> None:
+    """Write each period of all `series` as a load of its own."""
+    for start in range(START, int(series[0][1][-1]) + 86_400, period_seconds):
+        if selected := [
+            (sensor_id, seconds[rows], values[rows])
+            for sensor_id, seconds, values in series
+            for rows in [slice(*seconds.searchsorted([start, start + period_seconds]))]
+            if rows.start < rows.stop
+        ]:
+            client.load_series(selected)
+
+
 def time_failovers(cluster, name: str, dam: str) -> None:
     """Print the time from killing the owner of a dam's entries to the next answer."""
     for _ in range(3):
@@ -100,6 +112,7 @@ def main() -> None:
     parser.add_argument("--instruments", type=int, default=2000)
     parser.add_argument("--years", type=int, default=15)
     parser.add_argument("--manual-sensors", type=int, default=5)
+    parser.add_argument("--days-per-load", type=int, help="by default, one load has all years")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     count, years = options.instruments, range(options.years)
@@ -132,7 +145,10 @@ def main() -> None:
                 for sensor_id in manual_ids:
                     client.add_reading(sensor_id, second / 7, timestamp=second)
         with print_duration("load"):
-            client.load_series(iterate_series())
+            if options.days_per_load is None:
+                client.load_series(iterate_series())
+            else:
+                load_periods(client, list(iterate_series()), 86_400 * options.days_per_load)
         size = measure_size(cluster.get_data_directory("node-00") / "store")
         print(f"a replica has {size / 1e6:.0f} MB")
         time_queries(client, options)

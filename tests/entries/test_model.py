@@ -15,7 +15,7 @@ from rokstad.delivery.snapshots import decode_snapshot
 from rokstad.entries import writer
 from rokstad.errors import ConflictError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.series import entry_index, entry_reader
+from rokstad.series import entry_checkpoints, entry_index, entry_reader
 from rokstad.storage import entry_parts
 from tests.support.entries import AUTHOR, EntryNode, build_table, list_rows
 
@@ -38,9 +38,11 @@ class Model:
 @pytest.fixture(autouse=True)
 def _use_small_units(monkeypatch):
     monkeypatch.setattr(entry_parts, "MAX_PART_ROWS", 70)
-    for module in (entry_parts, entry_reader):
+    for module in (entry_parts, entry_reader, entry_checkpoints):
         monkeypatch.setattr(module, "BLOCK_ROWS", 16)
     monkeypatch.setattr(entry_reader, "_CACHED_ROWS", 64)
+    monkeypatch.setattr(entry_checkpoints, "_LONG_RUN_ROWS", 45)
+    monkeypatch.setattr(entry_checkpoints, "_BATCH_ROWS", 100)
     monkeypatch.setattr(writer, "_MAX_INLINE_ROWS", 10)
     monkeypatch.setattr(entry_pages, "_PAGE_ROWS", 300)
     defaults = entry_index.split_runs.__defaults__
@@ -131,8 +133,14 @@ async def check_queries(node, values, rng):
     }
 
 
-@pytest.mark.parametrize("seed", range(12))
-async def test_queries_and_announced_changes_match_the_model(seed):
+async def list_history(node):
+    versions = [await node.writer.list_versions(name, SECONDS[0], 1 << 30) for name in "abc"]
+    return versions, await node.writer.list_loads()
+
+
+@pytest.mark.parametrize("seed", range(16))
+async def test_queries_and_announced_changes_match_the_model(seed, monkeypatch):
+    monkeypatch.setattr(entry_checkpoints, "MERGE_COMMIT_COUNT", [1, 2, 4, 100][seed % 4])
     rng, node, model = random.Random(seed), EntryNode(SENSORS), Model()
     for _ in range(40):
         before, grid = model.get_values(), rng.choice([None, *GRIDS])
@@ -161,3 +169,8 @@ async def test_queries_and_announced_changes_match_the_model(seed):
             plan.continue_result(catalog, list_rows(earlier)[index], snapshot)
             # The last bit of a mean depends on the pieces in which it is summed.
             assert round_means(await node.execute_query(plan)) == round_means(earlier)[index + 1 :]
+
+    merged_history = await list_history(node)
+    monkeypatch.setattr(entry_checkpoints, "MERGE_COMMIT_COUNT", 100)
+    node.begin_epoch()
+    assert await list_history(node) == merged_history

@@ -251,7 +251,10 @@ class EntryHandlers:
             if any(commit.load.kind == "overlap" for commit in commits):
                 raise InvalidInputError(f"{load_id!r} is an overlap, which has no entries")
             reply.is_known = bool(commits)
-            runs = [r for i in index.find_load(load_id or "") for r in index.list_changed_runs(i)]
+            indices = index.find_load(load_id or "")
+            runs = await self._delivery.query_workers.run_function(
+                lambda: [each for i in indices for each in index.list_changed_runs(i)]
+            )
         written_ids = {each.sensor_id for each in runs}
         if request.dams and any(
             each.sensor_id in written_ids and each.dam not in request.dams

@@ -17,9 +17,11 @@ from rokstad.node.tier_copies import TierCopier
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
 from rokstad.processes import run_concurrently
+from rokstad.series.entry_checkpoints import CheckpointUpdater
 from rokstad.series.stored import StoredSeries
 from rokstad.storage.archiver import Archiver
 from rokstad.storage.envelopes import OBSOLETE_ENVELOPES_KEY, plan_obsolescence
+from rokstad.storage.errors import StorageError
 from rokstad.storage.files import acquire_deletion_lock
 from rokstad.storage.identities import Identities
 from rokstad.storage.policy import plan_horizon
@@ -47,6 +49,7 @@ class MaintenanceService:
         self._context = context
         self._data_plane = data_plane
         self._tier_copier = TierCopier(context, data_plane)
+        self._checkpoints = CheckpointUpdater(context.store)
         self._has_pass_failed = False
         context.health_checks["archive"] = self._check_archive
         PREVIEW_RETENTION.register_handler(context.transport, self._preview_retention)
@@ -79,6 +82,7 @@ class MaintenanceService:
             has_worked = await loop.run_in_executor(
                 executor, self.archiver.run_pass, self._context.configuration.links, time.time()
             )
+            has_worked |= await loop.run_in_executor(executor, self._merge_entries)
             self._has_pass_failed = self.archiver.failure_count > failure_count
             # A backlog of short compactions takes at most half of a core.
             delay = loop.time() - start_time if has_worked else _PASS_INTERVAL_SECONDS
@@ -87,6 +91,15 @@ class MaintenanceService:
             while not has_worked and loop.time() < start_time + idle_seconds:
                 await self._readdress_links(executor)
                 await asyncio.sleep(_PASS_INTERVAL_SECONDS)
+
+    def _merge_entries(self) -> bool:
+        """Merge a batch of each link's entries, and return whether there was any."""
+        has_merged = False
+        for link in self._context.store.get_links():
+            # A replica that is being repaired can have a commit without its parts.
+            with self.archiver.isolate_failure(link), suppress(StorageError):
+                has_merged |= self._checkpoints.merge_batch(link)
+        return has_merged
 
     async def _readdress_links(self, executor: ThreadPoolExecutor) -> None:
         """Separate the records whose addresses the configuration assigns differently."""

@@ -1,10 +1,11 @@
-"""Which commits supply the entries of a link's sensors. No I/O.
+"""Which commits supply the entries of a link's sensors.
 
 The index only grows, so a thread can read it as of any revision while commits are added.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
+from functools import lru_cache
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ import numpy as np
 from rokstad.arrays import BoolArray, IntArray
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from rokstad.series.entries import EntryChange, LoadInfo
+from rokstad.series.entry_checkpoints import Checkpoint, MergedBlock, MergedCommit
 from rokstad.series.entry_commits import Boundary, Commit
 from rokstad.storage.entry_parts import Run
 
@@ -20,6 +22,8 @@ from rokstad.storage.entry_parts import Run
 START, END, ROW_COUNT, COMMIT, PART, OFFSET = range(6)
 # The `PART` of one inline entry, whose `OFFSET` has its value's bits, and of a withdrawn range.
 INLINE, WITHDRAWN = -1, -2
+# The `PART` of a block of the checkpoint. `OFFSET` indexes `EntryIndex.blocks`, and `COMMIT` is -1.
+MERGED = -3
 
 _NO_RUNS = np.empty((0, 6), np.int64)
 # A range is read in pieces of about this many rows.
@@ -35,9 +39,28 @@ class Piece(NamedTuple):
 
 
 class EntryIndex:
-    """The commits of one link, by rank. Revision `n` has the first `n` of them."""
+    """The commits of one link, by rank. Revision `n` has the first `n` of them.
 
-    def __init__(self, commits: Iterable[Commit] = ()) -> None:
+    It has those of `checkpoint`, and `commits`. `read_page` takes the key of a page of the former,
+    and a least number of commits. Only the methods that list runs, changes or loads call it.
+    """
+
+    def __init__(
+        self,
+        commits: Iterable[Commit] = (),
+        checkpoint: Checkpoint | None = None,
+        read_page: Callable[[str, int], list[Commit]] = lambda key, commit_count: [],
+    ) -> None:
+        self._checkpoint = checkpoint = checkpoint or Checkpoint()
+        self._read_page = read_page
+        self._index_page = lru_cache(2)(
+            lambda key: {each.rank: each for each in read_page(key, checkpoint.commit_counts[key])}
+        )
+        # Unlike the index, this takes no memory when it outlives it.
+        self._identity = object()
+        # A reader sets it when a file of the checkpoint is missing or damaged.
+        self.is_damaged = False
+        self.blocks: list[MergedBlock] = []
         self.commits: list[Commit] = []
         self.part_keys: list[str] = []
         self.staged_commit_count = 0
@@ -54,7 +77,17 @@ class EntryIndex:
         self._withdrawals: dict[int, list[int]] = {}
         self._withdrawn_indices: set[int] = set()
         self._last_withdrawal_index = -1
-        self._append_commits(sorted(commits, key=attrgetter("rank")))
+        for sensor_id, blocks in checkpoint.blocks.items():
+            numbered = enumerate(blocks, len(self.blocks))
+            rows = [(b.start, b.end, b.row_count, -1, MERGED, offset) for offset, b in numbered]
+            self._tables[sensor_id] = np.array(rows, np.int64)
+            self._ends[sensor_id] = max(each.end for each in blocks)
+            self.blocks += blocks
+        unsorted = [*checkpoint.commits, *commits]
+        order = sorted(range(len(unsorted)), key=lambda index: unsorted[index].rank)
+        # The index in `commits` of each commit of the checkpoint.
+        self.merged_indices = np.argsort(order)[: len(checkpoint.commits)]
+        self._append_commits([unsorted[index] for index in order])
 
     @property
     def revision(self) -> int:
@@ -64,9 +97,14 @@ class EntryIndex:
         """Return this index with `commits`, or a new one if they do not rank above its own."""
         commits = sorted(commits, key=attrgetter("rank"))
         if commits and self.commits and commits[0].rank < self.commits[-1].rank:
-            return EntryIndex([*self.commits, *commits])
+            unmerged = [each for each in self.commits if not isinstance(each, MergedCommit)]
+            return EntryIndex([*unmerged, *commits], self._checkpoint, self._read_page)
         self._append_commits(commits)
         return self
+
+    @property
+    def has_withdrawn_loads(self) -> bool:
+        return bool(self._withdrawals)
 
     def has_sensor(self, sensor_id: str) -> bool:
         """Return whether any commit has written an entry of the sensor."""
@@ -84,10 +122,10 @@ class EntryIndex:
         run = Run(sensor_id, min(seconds), max(seconds), 0)
         return Boundary(second if second < end else MAX_SECOND, run)
 
-    def get_sensor_version(self, sensor_id: str, revision: int) -> int:
-        """Return a revision, up to `revision`, since which the sensor's entries are unchanged."""
+    def get_sensor_version(self, sensor_id: str, revision: int) -> object:
+        """Return a value that differs between any indices and revisions whose entries of it do."""
         last_index = max([self._tables[sensor_id].item(-1, COMMIT), self._last_withdrawal_index])
-        return min(last_index + 1, revision)
+        return self._identity, min(last_index + 1, revision)
 
     def find_request(self, request_id: int) -> Commit | None:
         index = self._request_indices.get(request_id)
@@ -142,12 +180,13 @@ class EntryIndex:
     def list_changed_runs(self, commit_index: int) -> list[Run]:
         """Return the runs that a commit has written or withdrawn."""
         indices = self._withdrawals.get(commit_index, [commit_index])
-        return [run for index in indices for run in self.commits[index].list_runs()]
+        return [run for index in indices for run in self._read_commit(index).list_runs()]
 
     def describe_loads(self, sensor_ids: Collection[str], limit: int) -> list[tuple[int, LoadInfo]]:
         """Return the request id and the description of the newest commits of `sensor_ids`."""
         loads: list[tuple[int, LoadInfo]] = []
-        for index in reversed(range(self.revision)):
+        sensor_ids = self._tables.keys() & sensor_ids
+        for index in reversed(range(self.revision if sensor_ids else 0)):
             if len(loads) >= limit:
                 break
             if runs := [
@@ -170,6 +209,11 @@ class EntryIndex:
                 )
                 loads.append((load.request_id, info))
         return loads
+
+    def _read_commit(self, index: int) -> Commit:
+        if isinstance(commit := self.commits[index], MergedCommit):
+            return self._index_page(commit.page_key)[commit.rank]
+        return commit
 
     def _append_commits(self, commits: Sequence[Commit]) -> None:
         rows: dict[str, list[int]] = defaultdict(list)

@@ -1,7 +1,7 @@
 """Reads of a link's entries as of one revision, in pieces of bounded size."""
 
 from collections.abc import Callable, Iterator, Mapping
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import chain
 from typing import Any, NamedTuple, cast
 
@@ -10,10 +10,12 @@ import numpy as np
 from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.protocol.ranges import Range
 from rokstad.series.entries import EntryVersion
+from rokstad.series.entry_checkpoints import read_block
 from rokstad.series.entry_index import (
     COMMIT,
     END,
     INLINE,
+    MERGED,
     OFFSET,
     PART,
     START,
@@ -30,6 +32,7 @@ from rokstad.storage.entry_parts import (
     concatenate_entries,
     decode_part_rows,
 )
+from rokstad.storage.errors import DamagedDataError
 from rokstad.storage.store import Store
 
 _CACHED_PART_COUNT = 8
@@ -110,6 +113,7 @@ class EntryReader:
     ) -> None:
         self.index, self.revision = index, index.revision if revision is None else revision
         self._blocks = _BlockCache(store, link, parts or {}, index.staged_commit_count)
+        self._read_block = lru_cache(_CACHED_PART_COUNT)(partial(read_block, store, link))
 
     def split_range(self, sensor_id: str, start: int, end: int) -> list[Piece]:
         """Return pieces that cover the sensor's entries within `[start, end)`."""
@@ -172,8 +176,12 @@ class EntryReader:
         runs = self.index.select_runs(
             sensor_id, start, end, self.revision, includes_withdrawn=includes_withdrawn
         )
-        inline = runs[runs[:, PART] == INLINE]
-        parts = [Entries(inline[:, START], inline[:, OFFSET].view(np.float64))]
+        inline, parts, merged_indices = runs[runs[:, PART] == INLINE], [], []
+        for offset in runs[runs[:, PART] == MERGED, OFFSET].tolist():
+            entries, indices = self._read_merged(offset, (start, end), includes_withdrawn)
+            parts.append(entries)
+            merged_indices.append(indices)
+        parts.append(Entries(inline[:, START], inline[:, OFFSET].view(np.float64)))
         staged, row_counts = runs[runs[:, PART] >= 0], []
         for run_start, run_end, row_count, _, part_index, offset in staged.tolist():
             rows = self.index.part_keys[part_index], offset, offset + row_count
@@ -184,7 +192,9 @@ class EntryReader:
                 row_count = parts[-1].seconds.size
             row_counts.append(row_count)
         seconds, values = concatenate_entries(parts)
-        commit_indices = np.append(inline[:, COMMIT], staged[:, COMMIT].repeat(row_counts))
+        commit_indices = np.concatenate(
+            [*merged_indices, inline[:, COMMIT], staged[:, COMMIT].repeat(row_counts)]
+        )
         if (seconds[1:] <= seconds[:-1]).any():
             order = np.lexsort((commit_indices, seconds))
             seconds, values, commit_indices = seconds[order], values[order], commit_indices[order]
@@ -193,6 +203,25 @@ class EntryReader:
             masked = slice(*seconds.searchsorted(run[[START, END]]))
             is_withdrawn[masked] |= commit_indices[masked] < run[COMMIT]
         return Versions(seconds, values, commit_indices, is_withdrawn)
+
+    def _read_merged(
+        self, offset: int, period: Range, includes_withdrawn: bool
+    ) -> tuple[Entries, IntArray]:
+        """Return the rows of a block that `period` and the revision have, and their commits."""
+        try:
+            seconds, values, indices = self._read_block(self.index.blocks[offset])
+        except DamagedDataError:
+            self.index.is_damaged = True
+            raise
+        rows = slice(*seconds.searchsorted(period))
+        entries, indices = Entries(seconds[rows], values[rows]), indices[rows]
+        indices = self.index.merged_indices[indices]
+        is_selected = indices < self.revision
+        if self.index.has_withdrawn_loads and not includes_withdrawn:
+            is_selected &= ~self.index.find_withdrawn(indices, self.revision)
+        if is_selected.all():
+            return entries, indices
+        return entries.select_rows(np.flatnonzero(is_selected)), indices[is_selected]
 
     def list_versions(self, sensor_id: str, start: int, end: int, limit: int) -> list[EntryVersion]:
         """Return the last `limit` values that were written for `[start, end)`, newest first."""

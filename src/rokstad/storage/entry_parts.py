@@ -56,7 +56,7 @@ class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
     row_count: int
 
 
-class _Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class RowBlock(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """`data` has two columns of `storage.columns`, in Zstandard.
 
     One is the seconds minus `start + step * row`. The other is the values times `10 ** exponent`,
@@ -69,22 +69,24 @@ class _Block(msgspec.Struct, frozen=True, array_like=True, gc=False):
     byte_count: int
     data: bytes
 
+    def decode_entries(self) -> Entries:
+        seconds, integers = decode_columns(_codec.decompress(self.data, self.byte_count))
+        seconds += self.start + self.step * _ROW_INDICES[: seconds.size]
+        if self.exponent < 0:
+            integers <<= ~self.exponent
+        else:
+            np.divide(integers, 10.0**self.exponent, out=integers.view(np.float64))
+        return Entries(seconds, integers.view(np.float64))
+
 
 class PartRows(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The rows of a part, in blocks of `BLOCK_ROWS` that are decoded separately."""
 
     version: Literal[1]
-    blocks: list[_Block]
+    blocks: list[RowBlock]
 
     def decode_block(self, index: int) -> Entries:
-        block = self.blocks[index]
-        seconds, integers = decode_columns(_codec.decompress(block.data, block.byte_count))
-        seconds += block.start + block.step * _ROW_INDICES[: seconds.size]
-        if block.exponent < 0:
-            integers <<= ~block.exponent
-        else:
-            np.divide(integers, 10.0**block.exponent, out=integers.view(np.float64))
-        return Entries(seconds, integers.view(np.float64))
+        return self.blocks[index].decode_entries()
 
 
 class Part(PartRows, frozen=True):
@@ -153,23 +155,29 @@ def concatenate_entries(parts: Iterable[Entries]) -> Entries:
     return Entries(*map(np.concatenate, zip(*parts, strict=True))) if parts[1:] else parts[0]
 
 
+def encode_block(entries: Entries) -> RowBlock:
+    """Return the encoding of 1 to `BLOCK_ROWS` rows."""
+    seconds, values = entries
+    start, middle = int(seconds[0]), seconds.size // 2
+    step = int(seconds[middle] - seconds[middle - 1])
+    exponent, integers = _convert_values(values)
+    data = encode_columns([seconds - (start + step * _ROW_INDICES[: seconds.size]), integers])
+    return RowBlock(start, step, exponent, len(data), _codec.compress(data, asbytes=True))
+
+
 def _encode_part(runs: list[Run], entries: Entries) -> Part:
     digest = hashlib.sha256(msgspec.msgpack.encode(runs))
     digest.update(np.ascontiguousarray(entries.seconds, "<i8").data)
     digest.update(np.ascontiguousarray(entries.values, "<f8").data)
-    blocks: list[_Block] = []
-    for row in range(0, entries.seconds.size, BLOCK_ROWS):
-        seconds, values = entries.select_rows(slice(row, row + BLOCK_ROWS))
-        start, middle = int(seconds[0]), seconds.size // 2
-        step = int(seconds[middle] - seconds[middle - 1])
-        exponent, integers = _convert_values(values)
-        data = encode_columns([seconds - (start + step * _ROW_INDICES[: seconds.size]), integers])
-        blocks.append(_Block(start, step, exponent, len(data), _codec.compress(data, asbytes=True)))
+    blocks = [
+        encode_block(entries.select_rows(slice(row, row + BLOCK_ROWS)))
+        for row in range(0, entries.seconds.size, BLOCK_ROWS)
+    ]
     return Part(1, blocks, digest.hexdigest()[:32], runs)
 
 
 def _convert_values(values: FloatArray) -> tuple[int, IntArray]:
-    """Return a `_Block.exponent` that gives every value bit for bit, and its integers."""
+    """Return a `RowBlock.exponent` that gives every value bit for bit, and its integers."""
 
     def scale_values(selected: FloatArray, scale: FloatArray) -> tuple[IntArray, BoolArray]:
         with np.errstate(invalid="ignore", over="ignore"):

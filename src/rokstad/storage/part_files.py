@@ -11,6 +11,7 @@ from pathlib import Path
 from rokstad.protocol.records import ENTRY_PART_PREFIX, ChunkHeader, LogChunk
 from rokstad.storage.catalog import derive_directory_name
 from rokstad.storage.checksums import encode_document, read_document
+from rokstad.storage.derived_files import DerivedFiles
 from rokstad.storage.errors import DamagedDataError, translate_os_errors
 from rokstad.storage.files import DROPPED_DIRECTORY, ENTRIES_DIRECTORY
 from rokstad.storage.private_files import write_private_file
@@ -24,6 +25,9 @@ class PartFiles:
     def __init__(self, store_directory: Path | None) -> None:
         self._store_directory = store_directory
         self._get_directory = functools.cache(self._derive_directory)
+        self.derived = DerivedFiles(
+            (lambda link: self._get_directory(link) / "merged") if store_directory else None
+        )
 
     def save_payload(self, link: str, chunk: LogChunk) -> LogChunk:
         """Sync the file of a part, and return what the log stores of `chunk`."""

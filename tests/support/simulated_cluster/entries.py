@@ -16,6 +16,7 @@ from rokstad.entries.owner import EntryHandlers
 from rokstad.errors import UnavailableError
 from rokstad.ownership import events
 from rokstad.protocol.seconds import MIN_SECOND
+from rokstad.series import entry_checkpoints
 from rokstad.series.entry_commits import Load
 from rokstad.storage.entry_parts import Entries, Run, encode_parts
 from tests.support.entry_history import EntryHistory, EntryRead, check_entry_history
@@ -47,6 +48,7 @@ class EntryNode(SimulatedNode):
             return
         super().start_process()
         self._data_plane, workers = SimulatedDataPlane(self), WorkerPool("query", 1)
+        self.checkpoints = entry_checkpoints.CheckpointUpdater(self.store)
         self.served = ServedLinks(self, self._data_plane, workers)
         delivery = SimpleNamespace(
             served=self.served, query_workers=workers, large_query_workers=workers
@@ -139,6 +141,10 @@ def run_entry_seed(seed):
     end_time = FAULT_SECONDS
 
     def start_clients():
+        for node in cluster.nodes.values():
+            if node.is_running:
+                with suppress(UnavailableError):
+                    node.checkpoints.merge_batch(LINK)
         for node in cluster.list_serving_nodes():
             if rng.random() < 0.3:
                 node.start_client(node.read_entries(history))
@@ -158,6 +164,8 @@ def run_entry_seed(seed):
             "secrets.token_hex": lambda byte_count: rng.randbytes(byte_count).hex(),
         }.items():
             stack.enter_context(patch(target, replacement))
+        # Few commits and rows then exercise the checkpoints, also with commits that surface.
+        stack.enter_context(patch.multiple(entry_checkpoints, MERGE_COMMIT_COUNT=4, BLOCK_ROWS=64))
         cluster = stack.enter_context(closing(EntryCluster(options)))
         start_clients()
         injector = FaultInjector(cluster)

@@ -106,8 +106,23 @@ class EntryAnswers:
         """Begin each series with its entries, and give it their age unless it has another."""
         period, revision = (MIN_SECOND, MAX_SECOND), served.entries.revision
         pieces = await self.list_pieces(served, reports, period, revision)
+        starts = {address: each[0].start for address, each in pieces.items()}
+        if starts and (reader := await served.entries.create_reader()).index.has_withdrawn_loads:
+
+            def find_starts() -> Steps[None]:
+                # A merged block can begin with the rows of a withdrawn load.
+                for address, start in starts.items():
+                    sensor_id, end = (
+                        served.source.sensors[address].sensor_id,
+                        pieces[address][-1].end,
+                    )
+                    if entry := reader.find_entry(sensor_id, start, end, is_last=False):
+                        starts[address] = entry[0]
+                    yield
+
+            await self._workers.run_steps(find_starts(), lambda: None)
         for address, latest in (await self.find_latest(served, pieces)).items():
-            reports[address].series_start = pieces[address][0].start
+            reports[address].series_start = starts[address]
             if reports[address].age is None:
                 reports[address].age = compute_delay(served.source.sensors[address], latest.age)
 

@@ -2,12 +2,13 @@
 
 import asyncio
 from collections.abc import Iterable, Mapping
+from functools import partial
 
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.errors import UnavailableError
 from rokstad.protocol.records import ENTRY_PAGE_PREFIX, ChunkHeader
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
-from rokstad.series.entry_commits import decode_page
+from rokstad.series import entry_checkpoints as checkpoints
 from rokstad.series.entry_index import EntryIndex
 from rokstad.series.entry_reader import EntryReader
 from rokstad.storage.entry_parts import Entries
@@ -22,9 +23,11 @@ class LinkEntries:
     ) -> None:
         self._store, self._link, self._chunks, self._workers = store, link, chunks, workers
         self._index = EntryIndex()
-        # By the key of a page: the numbers of its commits that are durable, and that are indexed.
-        self._durable_counts: dict[str, int] = {}
+        self._durable_pages: list[ChunkHeader] = []
+        # By the key of a page: the number of its commits that are indexed.
         self._indexed_counts: dict[str, int] = {}
+        # The revision at which the index last took the checkpoint.
+        self._checkpoint_revision = 0
         # The number of the link's commits. It needs no index.
         self.revision = 0
         self._update: asyncio.Task[None] | None = None
@@ -39,22 +42,20 @@ class LinkEntries:
 
     def scan_pages(self) -> bool:
         """Take a change of the headers, and return whether there are new commits."""
-        self._durable_counts = {
-            key: header.end
-            for key, header in self._chunks.items()
-            if key.startswith(ENTRY_PAGE_PREFIX)
-        }
-        previous, self.revision = self.revision, sum(self._durable_counts.values())
+        self._durable_pages = [
+            header for key, header in self._chunks.items() if key.startswith(ENTRY_PAGE_PREFIX)
+        ]
+        previous, self.revision = self.revision, sum(each.end for each in self._durable_pages)
         return self.revision != previous
 
     async def get_index(self) -> EntryIndex:
         """Return an index with the commits so far, or raise UnavailableError."""
         revision = self.revision
-        while self._index.revision < revision:
+        while self._index.revision < revision or self._index.is_damaged:
             if self._update is None or self._update.done():
                 # A cancelled caller must not interrupt it, since its thread would continue.
                 self._update = asyncio.create_task(
-                    self._workers.run_function(self._index_pages, self._durable_counts)
+                    self._workers.run_function(self._index_pages, self._durable_pages)
                 )
                 self._update.add_done_callback(lambda task: task.cancelled() or task.exception())
             await asyncio.shield(self._update)
@@ -94,7 +95,7 @@ class LinkEntries:
         reader = await self.create_reader()
         index = reader.index
         versions = {
-            key: (index, index.get_sensor_version(key[0], reader.revision))
+            key: index.get_sensor_version(key[0], reader.revision)
             for key in keys
             if index.has_sensor(key[0])
         }
@@ -114,12 +115,27 @@ class LinkEntries:
             } | found
         return {key: entry for key, (_, entry) in found.items() if entry}
 
-    def _index_pages(self, counts: dict[str, int]) -> None:
-        commits = []
-        for key, count in counts.items():
-            if (indexed_count := self._indexed_counts.get(key, 0)) < count:
-                chunks = self._store.read_chunks(self._link, [key])
-                if not chunks or chunks[0].header.end < count:
-                    raise UnavailableError("its owner is repairing its copy of the entries")
-                commits += decode_page(chunks[0])[indexed_count:count]
-        self._index, self._indexed_counts = self._index.add_commits(commits), counts
+    def _index_pages(self, pages: list[ChunkHeader]) -> None:
+        counts, indexed_counts = checkpoints.count_page_commits(pages), self._indexed_counts
+        read_page = partial(checkpoints.read_page, self._store, self._link)
+        revision, checkpoint = sum(counts.values()), None
+        if is_damaged := self._index.is_damaged:
+            checkpoints.delete_checkpoint(self._store, self._link)
+        # By then the replica has usually merged the older half in the background.
+        if is_damaged or revision >= self._checkpoint_revision + 2 * checkpoints.MERGE_COMMIT_COUNT:
+            checkpoint = checkpoints.update_checkpoint(self._store, self._link, counts)
+            if is_damaged or len(checkpoint.commits) > self._index.merged_indices.size:
+                indexed_counts = checkpoint.commit_counts
+        commits = [
+            commit
+            for key, count in counts.items()
+            if (indexed_count := indexed_counts.get(key, 0)) < count
+            for commit in read_page(key, count)[indexed_count:count]
+        ]
+        if indexed_counts is self._indexed_counts:
+            self._index = self._index.add_commits(commits)
+        else:
+            self._index = EntryIndex(commits, checkpoint, read_page)
+        self._indexed_counts = counts
+        if checkpoint is not None:
+            self._checkpoint_revision = revision
