@@ -81,7 +81,7 @@ def test_dated_formula_lasts_until_the_next_and_is_logged(calibrated):
     assert {each.name: each.new for each in change.fields} == {
         "expression": 'G * ("P" - R0)',
         "start": "1970-01-01T00:03:20Z",
-        "constant G": "P",
+        "constant G": '"P".G',
         "constant R0": 8705,
     }
 
@@ -113,6 +113,30 @@ def test_edit_of_a_gauge_revises_its_calibrations(calibrated, fields, is_revised
     assert list_changed_ranges(calibrated, edited) == expected
 
 
+def test_undated_constant_or_unit_keeps_the_dates(calibrated):
+    edited = set_formulas(calibrated, Definition("kPa", None, None, {"G": 2}, unit="kPa"))
+    assert [(each.start, dict(each.constants)) for each in get_sensor(edited, "kPa").formulas] == [
+        (None, {"G": 2, "R0": 8712}),
+        (500, {"G": 2, "R0": 8700}),
+    ]
+
+
+def test_revision_names_its_range_and_its_cause(calibrated):
+    def list_logged(configuration):
+        fields = get_sensor(configuration, "head").changes[-1].fields
+        return [(each.name, each.old, each.new) for each in fields[1:]]
+
+    edited = edit_sensors(calibrated, ["P"], SensorFields(attributes={"G": "0.6"}), AUTHOR)
+    assert list_logged(formula_changes.record_revisions(calibrated, edited, ["P"], AUTHOR)) == [
+        ("changed rows", None, "from the beginning on"),
+        ('"P".G', "0.5", "0.6"),
+    ]
+    assert list_logged(set_formulas(calibrated, Definition("kPa", None, 60, {"R0": 1}))) == [
+        ("changed rows", None, "from 1970-01-01T00:01:00Z until 1970-01-01T00:08:20Z"),
+        ("changed formula", None, "kPa"),
+    ]
+
+
 def test_interval_is_that_of_the_fastest_input():
     definitions = ("a", '"b"'), ("b", '"T"'), ("c", '"T" + "P"'), ("manual", '"T"')
     edited = set_formulas(BASE, *(Definition(*each) for each in definitions))
@@ -141,6 +165,7 @@ def test_registered_sensor_keeps_its_earlier_entries():
         ([Definition("x", '"P"', max_age=-1)], "max_age"),
         ([Definition("timestamp", '"P"')], "reserved"),
         ([Definition("kPa\xa0", '"P"')], "only in spaces"),
+        ([Definition("kPa", '2 * ("P" - R0)')], "R0 has changed over time"),
         ([Definition("P", '"T"')], "has a radio"),
         ([Definition("manual", None)], "expression is required"),
         ([Definition("manual", '"P"', kind="other")], "kind must stay"),

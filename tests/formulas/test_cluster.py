@@ -91,7 +91,7 @@ def test_set_and_export(cluster, client, tmp_path):
 def test_dates_constants_and_history(cluster, client):
     later = format_time(START + 3000)
     run_formula(cluster, "set", "dated", '-G * ("P-7" - R0)', "--constant", "R0=8712")
-    run_formula(cluster, "set", "dated", '-G * ("P-7" - R0)', "--constant=R0=8600", "--from", later)
+    run_formula(cluster, "set", "dated", "--constant=R0=8600", "--from", later)
     check_values(
         read_values(client, "dated"), -0.0291 * (DIGITS - np.where(SECONDS < 3000, 8712, 8600))
     )
@@ -107,6 +107,7 @@ def test_dates_constants_and_history(cluster, client):
     assert [(each["start"], each["end"]) for each in listed] == [(None, moved), (moved, None)]
     assert listed[0]["constants"][0] == {"name": "G", "value": 0.03, "sensor_id": "P-7"}
     history = run_formula(cluster, "history", "dated").stdout
+    assert '"P-7".G: 0.0291 -> 0.03' in history
     assert "logbook" in history and "constant R0: 8600.0" in history
 
     run_formula(cluster, "remove", "dated")

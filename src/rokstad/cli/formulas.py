@@ -30,8 +30,11 @@ _DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Check, and chang
 @formula_app.command("set", context_settings={"ignore_unknown_options": True})
 def set_formula(
     sensor_id: _IdArgument,
-    expression: Annotated[str, typer.Argument(help="Such as '0.0291 * (\"P-7\" - R0)'.")],
     cluster: ClusterOption,
+    expression: Annotated[
+        str | None,
+        typer.Argument(help="Such as '0.0291 * (\"P-7\" - R0)'.", show_default="the one in force"),
+    ] = None,
     start: Annotated[
         str | None,
         typer.Option(

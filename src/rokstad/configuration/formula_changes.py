@@ -22,7 +22,7 @@ from rokstad.configuration.sensor_changes import (
     update_installations,
 )
 from rokstad.errors import InvalidInputError
-from rokstad.formulas.definitions import Definition, build_formula, find_formula
+from rokstad.formulas.definitions import Definition, apply_definition
 from rokstad.formulas.expression import list_quoted_ids
 from rokstad.formulas.register import FormulaIndex, Piece, list_references
 from rokstad.protocol.inventory import (
@@ -34,11 +34,13 @@ from rokstad.protocol.inventory import (
     validate_sensor,
 )
 from rokstad.protocol.ranges import Range, add_range
-from rokstad.protocol.seconds import MIN_SECOND, format_time
+from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
 
 # The kind of a new sensor, unless it is given. Rules for the kind of its gauge do not apply to it.
 DEFAULT_KIND = "computed"
 MAX_FORMULA_COUNT = 200
+# The changes of other sensors that the log entry of a revision names.
+_MAX_CAUSE_COUNT = 20
 
 _Chains = Mapping[str, Sequence[SensorInfo]]
 
@@ -157,10 +159,36 @@ def record_revisions(
         if ranges := _compare_pieces(old_pieces, after.list_pieces(sensor)):
             *earlier, last = (Correction(revision, *each) for each in ranges)
             sensor = replace(sensor, corrections=(*sensor.corrections, *earlier))
-            updated.append(log_correction(sensor, last, author))
+            fields = _describe_range(ranges[0][0], ranges[-1][1])
+            fields += _list_causes(base, after, sensor, edited_ids)[:_MAX_CAUSE_COUNT]
+            updated.append(log_correction(sensor, last, author, tuple(fields)))
     if not updated:
         return edited
     return replace(update_installations(edited, updated), correction_revision=revision)
+
+
+def _describe_range(start: int, end: int) -> list[FieldChange]:
+    first = _format_start(None if start == MIN_SECOND else start)
+    last = "on" if end == MAX_SECOND else f"until {format_time(end)}"
+    return [FieldChange("changed rows", None, f"from {first} {last}")]
+
+
+def _list_causes(
+    base: Configuration, index: FormulaIndex, sensor: SensorInfo, edited_ids: set[str]
+) -> list[FieldChange]:
+    """Return what was just logged for those of `edited_ids` from which `sensor` is computed."""
+    computed = [sensor, *(each for p in index.list_pieces(sensor) for each in p.intermediates)]
+    names = (name for each in computed for f in each.formulas for name in list_references(f))
+    causes: list[FieldChange] = []
+    for name in filter(edited_ids.__contains__, dict.fromkeys(names)):
+        for source in index.find_chain(name):
+            previous = base.links.get(source.link, ())[source.address : source.address + 1]
+            for change in source.changes[sum(len(each.changes) for each in previous) :]:
+                if change.action == "edited":
+                    causes += (replace(f, name=f'"{name}".{f.name}') for f in change.fields)
+                elif change.action == "defined" and name != sensor.sensor_id:
+                    causes.append(FieldChange("changed formula", None, name))
+    return list(dict.fromkeys(causes))
 
 
 def _create_sensors(
@@ -222,10 +250,7 @@ def _apply_definitions(
         raise InvalidInputError("two of its formulas have the same effective date")
     is_new, formulas = not sensor.link, sensor.formulas
     for definition in sorted(definitions, key=_get_start):
-        start = definition.start
-        formula = build_formula(definition, find_formula(formulas, start), sensor, chains)
-        kept = [] if start is None else [each for each in formulas if each.start != start]
-        formulas = _sort_formulas([*kept, formula])
+        formulas = _sort_formulas(apply_definition(definition, formulas, sensor, chains))
         texts = {name: getattr(definition, name) for name in ("kind", "unit", "description")}
         if not is_new and definition.kind not in (None, sensor.kind):
             raise InvalidInputError(f"kind must stay {sensor.kind!r}, got {definition.kind!r}")
@@ -273,7 +298,9 @@ def _compare_formulas(old: Formula | None, new: Formula | None) -> tuple[FieldCh
         values: dict[str, str | float | None] = {"expression": formula.expression}
         values["start"] = None if formula.start is None else format_time(formula.start)
         values["max_age"] = None if formula.max_age is None else float(formula.max_age)
-        values |= {f"constant {name}": value for name, value in formula.constants}
+        for name, source in formula.constants:
+            is_attribute = isinstance(source, str)
+            values[f"constant {name}"] = f'"{source}".{name}' if is_attribute else source
         return {name: value for name, value in values.items() if value is not None}
 
     before, after = list_values(old), list_values(new)

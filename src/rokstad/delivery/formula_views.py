@@ -22,7 +22,7 @@ class FormulaDefinition(
 ):
     """A formula of `sensor_id` from the time `start` until its next later one.
 
-    Without `start` it replaces all formulas of the sensor, and applies to all time. An omitted
+    Without `start`, an expression replaces all its formulas, and constants change each. An omitted
     expression, constant or `max_age` is that of the formula that was in force. `max_age` is in
     seconds. Only a new sensor can be given a `kind`.
     """
@@ -94,7 +94,7 @@ class FormulaChange:
     """An entry of a computed sensor's log.
 
     With the action "defined", `fields` has the old and the new formula of one effective date. With
-    "corrected" it has the revision in which the sensor's rows changed.
+    "corrected" it has a revision, the rows that it changed, and the changes of inputs behind it.
     """
 
     sensor_id: str

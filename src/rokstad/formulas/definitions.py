@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from rokstad.errors import InvalidInputError
 from rokstad.formulas.expression import Name, parse_expression
@@ -14,7 +15,8 @@ from rokstad.protocol.inventory import MAX_ENTRY_INTERVAL_SECONDS, Formula, Sens
 class Definition(msgspec.Struct, frozen=True, gc=False):
     """A formula from `start` until the next later one. Without `start` it replaces all others.
 
-    An omitted expression, constant or `max_age` is that of the formula that was in force.
+    An omitted expression, constant or `max_age` is that of the formula that was in force. With
+    neither `start` nor `expression`, it changes each formula and keeps their dates.
     """
 
     sensor_id: str
@@ -27,19 +29,40 @@ class Definition(msgspec.Struct, frozen=True, gc=False):
     description: str | None = None
 
 
-def find_formula(formulas: Sequence[Formula], second: int | None) -> Formula | None:
-    """Return the formula in force at `second`, or else the next. For None, return the newest."""
-    begun = [f for f in formulas if second is None or f.start is None or f.start <= second]
-    return begun[-1] if begun else next(iter(formulas), None)
+def apply_definition(
+    definition: Definition,
+    formulas: Sequence[Formula],
+    sensor: SensorInfo,
+    chains: Mapping[str, Sequence[SensorInfo]],
+) -> list[Formula]:
+    """Return the formulas of `sensor` after `definition`. `chains` has those that they name."""
+    if (start := definition.start) is not None:
+        begun = [each for each in formulas if each.start is None or each.start <= start]
+        previous = begun[-1] if begun else next(iter(formulas), None)
+        kept = [each for each in formulas if each.start != start]
+        return [*kept, _build_formula(definition, previous, sensor, chains)]
+    if definition.expression is None and formulas:
+        return [
+            _build_formula(replace(definition, start=each.start), each, sensor, chains)
+            for each in formulas
+        ]
+    formula = _build_formula(definition, formulas[-1] if formulas else None, sensor, chains)
+    for name, value in formula.constants:
+        values = {dict(each.constants).get(name, value) for each in formulas}
+        if name not in definition.constants and len(values) > 1:
+            raise InvalidInputError(
+                f"constant {name} has changed over time; give its value for all time, or the date "
+                "from which the expression applies"
+            )
+    return [formula]
 
 
-def build_formula(
+def _build_formula(
     definition: Definition,
     previous: Formula | None,
     sensor: SensorInfo,
     chains: Mapping[str, Sequence[SensorInfo]],
 ) -> Formula:
-    """Return the validated formula of `sensor`. `chains` has the sensors that it names."""
     text, max_age = definition.expression, definition.max_age
     if text is None and previous is None:
         raise InvalidInputError("an expression is required, because it has no formula")
@@ -82,7 +105,7 @@ def build_formula(
 def _find_attribute_holder(name: str, sensor: SensorInfo, inputs: Sequence[SensorInfo]) -> str:
     """The sensor's own coordinates do not count: they are a copy of those of an input."""
     holders = [each for each in inputs if name in list_attributes(each)]
-    if name in list_attributes(msgspec.structs.replace(sensor, position=None)):
+    if name in list_attributes(replace(sensor, position=None)):
         holders = [sensor]
     if not holders:
         raise InvalidInputError(
