@@ -246,6 +246,7 @@ async def test_setting_a_critical_limit_states_its_delay(expression, expected_de
         NOW,
         lambda sensor, trigger: describe_delay(sensor, trigger, get_formula_index(links), NOW, 60),
     )
+    assert "hysteresis" not in change.message
     assert expected_delay in change.delay and change.message.endswith(change.delay)
     assert ("an edge collector cannot warn of it" in change.message) == bool(expected_delay)
 

@@ -96,9 +96,9 @@ class TriggerResolver:
             has_schedule = sensor.interval_seconds > 1 and not sensor.formulas
             types = LimitRule | RateOfChangeRule | (NoDataRule if has_schedule else LimitRule)
             sensor, rules = make_exact(sensor), [each for each in rules if isinstance(each, types)]
-        key = (sensor.error_bound, sensor.interval_seconds, *rules)
+        key = (sensor.error_bound, sensor.interval_seconds, has_radio(sensor), *rules)
         if key not in self._triggers:
-            triggers = _create_limit_triggers(self.find_limit_origins(sensor), sensor.error_bound)
+            triggers = _create_limit_triggers(self.find_limit_origins(sensor), sensor)
             for rule in rules:
                 if rule.enabled and not isinstance(rule, LimitRule):
                     triggers.append(_create_trigger(rule, sensor))
@@ -191,8 +191,10 @@ def get_limits(origins: Mapping[LimitName, LimitRule]) -> dict[LimitName, float]
     return {name: float(limit) for name, limit in limits.items() if limit is not None}
 
 
-def _create_limit_triggers(origins: dict[LimitName, LimitRule], bound: float) -> list[Trigger]:
-    limits, triggers = get_limits(origins), []
+def _create_limit_triggers(
+    origins: dict[LimitName, LimitRule], sensor: SensorInfo
+) -> list[Trigger]:
+    limits, triggers, bound = get_limits(origins), [], sensor.error_bound
     lower, upper = find_normal_range(limits)
     for name, limit in limits.items():
         rule, level = origins[name], -limit if name in ("low", "low_low") else limit
@@ -200,7 +202,7 @@ def _create_limit_triggers(origins: dict[LimitName, LimitRule], bound: float) ->
         if hysteresis is None:
             # The middle of the normal range clears, as does 0, below which a flow cannot fall.
             distance = min(upper - lower, level if level > 0 else math.inf)
-            hysteresis = max(min(HYSTERESIS_BOUNDS * bound, distance / 4), 0.0)
+            hysteresis = max(min(HYSTERESIS_BOUNDS * bound, distance / 4), 0.0) * has_radio(sensor)
         # Quantization is monotonic and symmetric, so no sample beyond the limit is delivered lower.
         delivered = reconstruct_values(quantize_values(np.array([level]), bound), bound).item()
         severity: Severity = "warning" if name in ("low", "high") else "critical"

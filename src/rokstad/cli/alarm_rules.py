@@ -98,7 +98,9 @@ def set_rule(
     }
     _print_effects(cluster, {"put": [rule]}, is_dry_run=dry_run)
     if not dry_run:
-        print_named_settings([call_api(cluster, "POST", "alarms", "rules", body=rule)])
+        saved = call_api(cluster, "POST", "alarms", "rules", body=rule)
+        saved.pop("delays", None)  # The preview has stated them.
+        print_named_settings([saved])
 
 
 @rule_app.command("import")
