@@ -64,6 +64,7 @@ def test_few_readings_are_drawn_exactly_at_their_times(page, cluster):
     assert line["mode"] == "lines+markers"
     assert page.evaluate(f"{GET_PLOT}.layout.shapes ?? []") == []
     expect(page.get_by_role("region", name="Entered readings")).to_contain_text("412.123456789")
+    expect(page.locator(".tile strong").first).to_have_text("3 m")
     expect(page.get_by_role("region", name="Expected value")).to_be_hidden()
     expect(page.get_by_role("button", name=re.compile("Enter|Correct"))).to_have_count(0)
 

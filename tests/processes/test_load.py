@@ -157,7 +157,9 @@ def test_unknown_sensors_can_be_registered_renamed_or_skipped(run, client, write
     output = run("load", path, status=2)
     assert "'Crest/Level' resembles 'level'" in output
     assert "--register DAM" in output
-    assert "Would register 1 sensors" in run("load", path, "--register", "west", "--dry-run")
+    for dam, text in (("north", "the dam 'north'"), ("west", "the NEW dam 'west'")):
+        output = run("load", path, "--register", dam, "--dry-run")
+        assert f"Would register 1 sensors in {text}" in output
     assert "Crest/Level" not in client.get_sensors()["sensor_id"].to_pylist()
     run("load", path, "--register", "west")
     (sensor,) = client.get_sensors(dam="west").to_pylist()

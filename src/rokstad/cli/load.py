@@ -98,7 +98,10 @@ def load_files(
             _register_sensors(cluster, [plan.sensors[each] for each in unknown_ids], register)
         if unknown_ids:
             action = "Skipped" if may_skip else "Registered" if must_store else "Would register"
-            print_line(f"{action} {len(unknown_ids):,} sensors: {format_names(unknown_ids)}")
+            is_new_dam = all(sensor["dam"] != register for sensor in known.values())
+            target = "" if may_skip else f" in the {'NEW ' * is_new_dam}dam {register!r}"
+            names = format_names(unknown_ids)
+            print_line(f"{action} {len(unknown_ids):,} sensors{target}: {names}")
         if must_store:
             with create_progress() as progress:
                 series = plan.iterate_series(plan.sensors, known, add_task(progress, "Storing"))

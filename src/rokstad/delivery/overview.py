@@ -74,7 +74,7 @@ def build_sensor_list(
             report = reports[sensor.link][sensor.address]
             current = in_service.get(sensor.sensor_id, report)
             view.series_start, view.age = convert_optional_second(report.series_start), current.age
-            view.is_stale = None if current.age is None else _is_late(current.age, max_age)
+            view.is_stale = None if current.age is None else _is_stale(sensor, current.age, max_age)
             if status := current.status:
                 view.mode, view.rate_version = status.mode, status.rate_version
             if status and sensor.sensor_id in in_service:
@@ -173,7 +173,7 @@ def build_latest_list(
             if time_error
             else "ok",
             report.age,
-            is_stale=value is None or _is_late(delay, max_age),
+            is_stale=value is None or _is_stale(sensor, delay, max_age),
             is_invalid=report.is_invalid or (value is not None and (is_invalid or bool(flags))),
             error_bound=None if math.isnan(bound) else bound,
             time_error_seconds=views.convert_to_json_float(convert_time_error(time_error)),
@@ -369,6 +369,12 @@ def _classify_link(view: views.LinkView, sensor_count: int, max_age: int) -> vie
     if has_backlog and health.catch_up_seconds:
         return "catching_up"
     return "late_sensors" if has_backlog or _is_late(view.age or 0, max_age) else "normal"
+
+
+def _is_stale(sensor: SensorInfo, delay: int, max_age: int) -> bool:
+    """No entry is due for a sensor that declares no interval."""
+    is_due = has_radio(sensor) or bool(sensor.formulas) or sensor.interval_seconds > 1
+    return is_due and _is_late(delay, max_age)
 
 
 def _is_late(delay: int, max_age: int) -> bool:
