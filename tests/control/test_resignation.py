@@ -36,6 +36,7 @@ def test_link_visits_every_replica_also_after_all_have_resigned():
             live_nodes=set(),
             resigned_links=set(),
             shed_links={},
+            is_catching_up=lambda: False,
         )
         context.name, context.transport.refusal_times = name, {}
         contexts[name] = context
@@ -68,7 +69,7 @@ def test_shed_link_goes_to_the_replica_that_accepted_it():
         memberships = []
         for lease_id, (name, context) in enumerate(contexts.items(), 1):
             context.name, context.transport.refusal_times, context.shed_links = name, {}, {}
-            context.transport.send_message = send_message
+            context.transport.send_message, context.is_catching_up = send_message, lambda: False
             memberships.append(Membership(context, etcd, Mock(lease_id=lease_id)))
         for membership in 3 * memberships:
             await membership.refresh_state()
@@ -80,3 +81,23 @@ def test_shed_link_goes_to_the_replica_that_accepted_it():
             assert [each.owners["link-0"] for each in contexts.values()] == [successor] * 3
 
     asyncio.run(shed_link())
+
+
+def test_links_of_a_dead_node_avoid_a_node_that_is_catching_up():
+    configuration, etcd = build_configuration(3, link_count=6), MemoryEtcd()
+    first = next(iter(configuration.nodes))
+    owners = dict.fromkeys(configuration.links, "dead")
+    memberships = []
+    for lease_id, name in enumerate(configuration.nodes, 1):
+        context = Mock(configuration=configuration, owners=owners, live_nodes=set())
+        context.name, context.transport.refusal_times = name, {}
+        context.resigned_links, context.shed_links = set(), {}
+        context.is_catching_up.return_value = name != first
+        memberships.append(Membership(context, etcd, Mock(lease_id=lease_id)))
+
+    async def refresh_nodes():
+        for membership in 3 * memberships:
+            await membership.refresh_state()
+
+    asyncio.run(refresh_nodes())
+    assert context.owners == dict.fromkeys(configuration.links, first)

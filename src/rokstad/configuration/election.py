@@ -18,10 +18,12 @@ def elect_owners(
     owners: Mapping[str, str],
     live_nodes: Collection[str],
     limited_nodes: Collection[str] = (),
+    recovering_nodes: Collection[str] = (),
 ) -> dict[str, str]:
     """Keep each valid owner, and give each other link to its least loaded replica that stays.
 
     `limited_nodes` have given up links, so they get others only in proportion to what they kept.
+    `recovering_nodes` get only the links that have no other live replica.
     """
     elected = {
         link: owners[link]
@@ -40,7 +42,13 @@ def elect_owners(
             group_owners = set(map(elected.get, group.links))
             target = configuration.placement_targets.get(link, ())
             candidates = [
-                (node not in target, node not in group_owners, weigh_load(node), node)
+                (
+                    node not in target,
+                    node in recovering_nodes,
+                    node not in group_owners,
+                    weigh_load(node),
+                    node,
+                )
                 for node in configuration.placements[link].owner_candidates
                 if node in live_nodes
             ]

@@ -63,6 +63,8 @@ class NodeContext:
     health_checks: dict[Component, Callable[[], str | None]] = field(default_factory=dict)
     # Whether this node should run an etcd member, and that has not voted since it last started.
     is_etcd_member_joining: Callable[[], bool] = lambda: False
+    # Whether many replicas have been recovering since the start, so that elections avoid this node.
+    is_catching_up: Callable[[], bool] = lambda: False
     # The problem and its remedy, while the node's history differs from that of other nodes.
     check_history: Callable[[], str | None] = lambda: None
     _listeners: list[Callable[[], None]] = field(default_factory=list)

@@ -29,6 +29,8 @@ from rokstad.storage.identities import Identities, IdentityMap, is_prefix, list_
 _IDLE_INTERVAL_SECONDS = 0.45
 # A timer that one of these starts, as after a missed write, can wait that long.
 _ROUTINE_MESSAGES = {messages.Write, messages.WriteVote, messages.Heartbeat, messages.HeartbeatVote}
+# After a start, a node is catching up until at most this many of its replicas are recovering.
+_MAX_RECOVERING_COUNT = 64
 
 
 @dataclass(slots=True)
@@ -61,6 +63,7 @@ class DataPlane:
         self._locked_links: set[str] = set()
         # By link: its sensors in the last configuration, and their identities.
         self._identity_cache: dict[str, tuple[Sequence[SensorInfo], Identities]] = {}
+        self._has_caught_up = False
         self._transfers = TransferScheduler()
         self._shedder = LoadShedder(runtime.name, runtime.rng)
         self._side_information = SideInformation(runtime, configuration)
@@ -76,6 +79,14 @@ class DataPlane:
             link: ReplicaStatus("recovering", self._runtime.store.get_epoch(link))
             for link in self._conflicts
         }
+
+    def is_catching_up(self) -> bool:
+        """Return whether the recovery that followed the start still takes most of the CPU."""
+        if not self._has_caught_up:
+            replicas = [shard.replica for shard in self._shards.values() if shard.replica]
+            recovering_count = sum(not replica.is_recovered for replica in replicas)
+            self._has_caught_up = recovering_count <= _MAX_RECOVERING_COUNT
+        return not self._has_caught_up
 
     def get_replica_state(self, link: str) -> str | None:
         """Return the `ReplicaStatus.state` of `link`, unless this node cannot use its records."""

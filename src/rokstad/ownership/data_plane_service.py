@@ -67,6 +67,7 @@ class DataPlaneService:
         context.health_checks["load"] = self.load.check_load
         self._plane = DataPlane(runtime, context.configuration, context.radio_key)
         self.get_replica_state = self._plane.get_replica_state
+        context.is_catching_up = self._plane.is_catching_up
         self.is_busy = self._plane.is_busy
         self.describe_repair = self._plane.describe_repair
         self.counters = runtime.counters

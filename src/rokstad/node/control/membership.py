@@ -52,6 +52,8 @@ _PING_TIMEOUT_SECONDS = LEASE_TTL_SECONDS - RENEWAL_SECONDS
 _RESIGNED_SECONDS = 600.0
 # Its value if it has only shed links, which shows no fault.
 _SHED_VALUE = b"shed"
+# Its value while it catches up after a start. It has no links then, but no spare time either.
+_RECOVERING_VALUE = b"recovering"
 
 _logger = structlog.get_logger()
 
@@ -260,6 +262,8 @@ class Membership:
         entry = self._nodes.get(name, EtcdEntry(NODE_PREFIX + name.encode()))
         # Each resignation changes the value, so `mod_revision` orders nodes by their latest one.
         value = _SHED_VALUE if time.monotonic() < self._shed_deadline else b""
+        if self._context.is_catching_up():
+            value = _RECOVERING_VALUE
         if time.monotonic() < self._resigned_deadline:
             value = b"resigned %d" % self._resignation_count
         if lease_id is not None and (entry.lease, entry.value) != (lease_id, value):
@@ -320,7 +324,10 @@ class Membership:
         self._election_inputs = inputs
         planned = self._transfers.get_planned_owners()
         groups, limited_nodes = self.get_groups(), self._list_limited_nodes()
-        owners = elect_owners(configuration, groups, planned, context.live_nodes, limited_nodes)
+        recovering = {name for name, each in self._nodes.items() if each.value == _RECOVERING_VALUE}
+        owners = elect_owners(
+            configuration, groups, planned, context.live_nodes, limited_nodes, recovering
+        )
         if now < self._rebalance_deadline:
             return owners
         self._rebalance_deadline = now + _REBALANCE_SECONDS
