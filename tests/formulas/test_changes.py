@@ -6,6 +6,7 @@ from rokstad.configuration import formula_changes
 from rokstad.configuration.encoding import decode_inventory, encode_compressed
 from rokstad.configuration.register import Author, SensorFields
 from rokstad.configuration.sensor_changes import add_sensors, edit_sensors, index_installations
+from rokstad.configuration.sensor_commands import EndInstallations
 from rokstad.configuration.validation import validate_successor
 from rokstad.errors import InvalidInputError
 from rokstad.formulas.definitions import Definition
@@ -51,6 +52,22 @@ def calibrated():
         Definition("kPa", None, 500, {"R0": 8700}),
         Definition("kPa", 'G * ("P" - R0)', None, {"R0": 8712}),
     )
+
+
+def test_new_device_inherits_a_calibration_only_on_request(calibrated):
+    def replace_gauge(configuration, attributes=(), **options):
+        fields = SensorFields(attributes=dict(attributes))
+        command = EndInstallations("replaced", ("P",), 2000, AUTHOR, fields, **options)
+        return dict(get_sensor(command.apply_to(configuration), "P").attributes)["G"]
+
+    with pytest.raises(InvalidInputError, match=r"'kPa' is computed from 'P'.*--attribute G=VAL"):
+        replace_gauge(calibrated, {"serial": "7"})
+    assert replace_gauge(calibrated, {"G": "0.6"}) == "0.6"
+    assert replace_gauge(calibrated, keeps_calibration=True) == "0.5"
+    literal = set_formulas(BASE, Definition("kPa", '0.5 * ("P" - 8712)'))
+    with pytest.raises(InvalidInputError, match="constants; pass --keep-calibration"):
+        replace_gauge(literal, {"G": "0.6"})
+    assert replace_gauge(set_formulas(literal, Definition("kPa", '2 * "T"', 1500))) == "0.5"
 
 
 def test_new_sensors_join_the_dam_of_their_inputs(calibrated):

@@ -146,6 +146,12 @@ def replace_sensors(
     abandon_backlog: _AbandonOption = False,
     replace_readings: _ReplaceOption = False,
     installation_id: _InstallationOption = None,
+    keep_calibration: Annotated[
+        bool,
+        typer.Option(
+            "--keep-calibration", help="Let formulas use their constants for the new one."
+        ),
+    ] = False,
 ) -> None:
     """Continue the sensors' series with new devices, which get new addresses and keys."""
     fields = _build_device_fields(error_bound, interval_seconds, attribute)
@@ -159,6 +165,7 @@ def replace_sensors(
         abandon_backlog,
         replace_readings,
         installation_id,
+        keeps_calibration=keep_calibration,
     )
 
 
@@ -270,6 +277,7 @@ def _end_installations(
     abandons_backlog: bool = False,
     replaces_readings: bool = False,
     installation_id: str | None = None,
+    keeps_calibration: bool = False,
 ) -> None:
     from rokstad.admin.administrator import Administrator
     from rokstad.configuration.sensor_changes import index_installations
@@ -288,7 +296,7 @@ def _end_installations(
     command = EndInstallations(
         action, ids, second, author, fields, is_explicit=at is not None,
         abandons_backlog=abandons_backlog, replaces_readings=replaces_readings,
-        installation_id=new_id,
+        installation_id=new_id, keeps_calibration=keeps_calibration,
     )  # fmt: skip
     chains = index_installations(commit_command(directory, command), ids)
     typer.echo(f"The sensors are {action} from {format_time(second)}.")

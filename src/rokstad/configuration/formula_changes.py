@@ -1,6 +1,7 @@
 """Pure edits of formulas. Each is logged, and one that changes rows begins a revision."""
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import pairwise
@@ -23,8 +24,14 @@ from rokstad.configuration.sensor_changes import (
 )
 from rokstad.errors import InvalidInputError
 from rokstad.formulas.definitions import Definition, apply_definition
-from rokstad.formulas.expression import list_quoted_ids
-from rokstad.formulas.register import FormulaIndex, Piece, list_references
+from rokstad.formulas.expression import Name, list_quoted_ids, parse_expression
+from rokstad.formulas.register import (
+    FormulaIndex,
+    Piece,
+    bind_constants,
+    convert_to_name,
+    list_references,
+)
 from rokstad.protocol.inventory import (
     Correction,
     FieldChange,
@@ -136,6 +143,35 @@ def redate_formula(
         )
     sensor = replace(sensor, formulas=_sort_formulas([*others, replace(moved, start=new_start)]))
     return _store_sensors(configuration, configuration, [sensor], author)
+
+
+def refuse_old_calibrations(
+    configuration: Configuration,
+    sensor_ids: Collection[str],
+    attributes: Collection[str],
+    second: int,
+) -> None:
+    """Raise `InvalidInputError` if devices that are new at `second` would inherit a calibration.
+
+    They do unless `attributes` names all that a formula reads from them, and it reads some.
+    """
+    new_names = set(map(convert_to_name, attributes))
+    for sensor in FormulaIndex(configuration.links).list_dependants(*sensor_ids):
+        starts = [MIN_SECOND if each.start is None else each.start for each in sensor.formulas]
+        first = max(bisect_right(starts, second) - 1, 0)
+        for formula in sensor.formulas[first:] if sensor.valid_until is None else ():
+            expression = parse_expression(formula.expression)
+            sources = [e for e in bind_constants(expression, formula) if isinstance(e, Name)]
+            for sensor_id in set(sensor_ids).intersection(expression.sensor_ids):
+                names = {each.name for each in sources if each.sensor_id == sensor_id} - {*"xyz"}
+                if not names or names - new_names:
+                    options = [f"--attribute {name}=VALUE" for name in sorted(names - new_names)]
+                    raise InvalidInputError(
+                        f"{sensor.sensor_id!r} is computed from {sensor_id!r}, whose new device "
+                        "may have other constants; "
+                        + (f"give {' '.join(options)}, or " if options else "")
+                        + "pass --keep-calibration and set any with `rokstad formula set --from`"
+                    )
 
 
 def record_revisions(

@@ -4,7 +4,7 @@ import secrets
 
 import msgspec
 
-from rokstad.configuration import sensor_changes
+from rokstad.configuration import formula_changes, sensor_changes
 from rokstad.configuration.command import Command
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.register import Author, SensorFields
@@ -43,8 +43,15 @@ class EndInstallations(Command, frozen=True):
     # The readings that the old devices have stored from `second` on leave the series.
     replaces_readings: bool = False
     installation_id: int = msgspec.field(default_factory=create_installation_id)
+    # The formulas of a replaced sensor may apply their present constants to the new device.
+    keeps_calibration: bool = False
 
     def apply_to(self, configuration: Configuration) -> Configuration:
+        if self.action == "replaced" and not self.keeps_calibration:
+            attributes = self.fields.attributes if self.fields else ()
+            formula_changes.refuse_old_calibrations(
+                configuration, self.sensor_ids, attributes, self.second
+            )
         ended = sensor_changes.find_installed_from(configuration, self.sensor_ids, self.second)
         if self.action in ("retired", "replaced"):
             configuration = sensor_changes.advance_scheduled_changes(
