@@ -350,7 +350,7 @@ class Scheduler:
         self._update_frontier()
         self._envelopes.order_envelopes(self._second, self.frontier, pacer.lag_seconds)
         self.is_leasing = self._should_lease()
-        is_full = self._sweep.is_active or self.estimate_load() > tuning.MAX_SHORT_FRAME_LOAD
+        is_full = self.estimate_load() > tuning.MAX_SHORT_FRAME_LOAD
         second_count = pacer.choose_frame_seconds(is_leased=self.is_leasing, is_full=is_full)
         if not self.table.reachable_count:
             second_count = pacer.max_frame_seconds

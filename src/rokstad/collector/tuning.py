@@ -13,7 +13,7 @@ KEEPALIVE_SHARE = 0.5
 # The lease is not renewed while the blocks of more seconds than this wait for airtime.
 MAX_QUEUE_SECONDS = 2
 # No lease starts while those of more than this wait, since it leaves them little airtime.
-MAX_INITIAL_QUEUE_SECONDS = 0.5
+MAX_INITIAL_QUEUE_SECONDS = 1.2
 # The lease is not renewed while the live blocks need more than this share of the airtime.
 # The estimate includes a single grant per block, which a lease saves.
 MAX_LEASED_LOAD = 1.1
