@@ -213,7 +213,6 @@ def test_manual_readings(run, client):
 @pytest.mark.parametrize(
     "times",
     [
-        [-86_400, 86_400],
         ["1969-12-31", "1970-01-02"],
         ["1969-12-31T01:00:00+01:00", "1970-01-02T00:00:00Z"],
         [date(1969, 12, 31), date(1970, 1, 2)],
@@ -233,11 +232,16 @@ def test_client_loads_any_table(client, create_table, times):
 
 @pytest.mark.parametrize(
     "change",
-    [{"timestamp": [0.5]}, {"timestamp": [None]}, {"value": ["high"]}, {"sensor_id": [None]}],
+    [
+        *({"timestamp": [each]} for each in (1e9 + 0.5, 45000.0, 20240313)),
+        {"timestamp": [None]},
+        {"value": ["high"]},
+        {"sensor_id": [None]},
+    ],
 )
 def test_client_refuses_an_invalid_table(client, change):
     with pytest.raises(InvalidInputError, match="readings must be a table"):
-        client.load_readings({"sensor_id": ["bad"], "timestamp": [0], "value": [1.5]} | change)
+        client.load_readings({"sensor_id": ["bad"], "timestamp": [10**9], "value": [1.5]} | change)
 
 
 def test_http_routes(cluster):
@@ -271,7 +275,7 @@ def test_writes_need_the_role_and_the_dam(cluster, client, role):
     token = client.send_request("POST", "/api/v1/tokens", json=body).json()["token"]
     settings = load_client_settings(cluster.directory)
     load_id = client.add_reading("other", 1.5, timestamp=0).load_id
-    table = {"sensor_id": ["scoped", "other"], "timestamp": [60, 60], "value": [1.5, 2.5]}
+    table = {"sensor_id": ["scoped", "other"], "timestamp": [10**9] * 2, "value": [1.5, 2.5]}
     with Client(settings.urls, token, settings.ca_file) as limited:
         for write in (
             lambda: limited.add_reading("other", 2.5),

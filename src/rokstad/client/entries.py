@@ -27,6 +27,8 @@ _Body = TypeVar("_Body")
 _CONCURRENT_BATCHES = 6
 # A commit compares a whole load with the stored readings. Probes detect a silent node sooner.
 _TIMEOUT_SECONDS = 900.0
+# Smaller numbers are more often dates than the Unix seconds of 1967 to 1973.
+_MIN_UNIX_SECONDS = 100_000_000
 _COLUMN_NAMES = ("sensor_id", "timestamp", "value")
 
 
@@ -229,6 +231,11 @@ def _convert_table(readings: Any) -> pa.Table:
             times = times.cast(pa.timestamp("us", zone := "UTC" if has_zone else None))
         elif not pa.types.is_date(times.type):
             times = times.cast(pa.int64())
+            if len(times) and pc.max(pc.abs(times)).as_py() < _MIN_UNIX_SECONDS:
+                raise ValueError(
+                    f"{times[0]} may be a year, YYYYMMDD or a spreadsheet's date; convert the "
+                    "column to a type of dates or times"
+                )
         seconds = times.cast(pa.timestamp("s", zone)).cast(pa.int64())
         return pa.table({"sensor_id": sensor_ids, "second": seconds, "value": values})
     except (pa.ArrowException, KeyError, TypeError, ValueError) as error:
