@@ -11,7 +11,8 @@ from rokstad.delivery.serving import calls
 from rokstad.delivery.snapshots import ResultChangedError, decode_snapshot
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import SeriesStart
+from rokstad.protocol.records import SeriesStart, StateRecord
+from rokstad.storage.summary import HORIZON_KEY, encode_horizon
 from tests.support.delivery import create_block
 from tests.support.entries import AUTHOR, EntryNode, build_table, list_rows
 
@@ -77,6 +78,16 @@ async def test_earlier_first_sample_is_a_revision_and_its_entries_are_listed_as_
     plan = await node.plan_query(entry_revisions=snapshot.entry_revisions)
     with pytest.raises(ResultChangedError):
         plan.continue_result(await node.delivery.get_catalog(), ("p", 0), snapshot)
+
+
+async def test_hidden_entry_returns_in_a_revision_once_the_readings_have_expired():
+    node = await create_node()
+    await collect_readings(node, 0, 80)
+    assert (await node.plan_query()).entry_revisions == {"L": 2}
+    await node.write_records("L", [StateRecord(HORIZON_KEY, (1, 1), encode_horizon(3600))])
+    assert await node.read_rows("p", end=3600) == HISTORY[:3]
+    assert (await node.plan_query("p")).entry_revisions == {"L": 3}
+    assert {each.state for each in await node.writer.list_versions("p", 0, 100)} == {"current"}
 
 
 async def test_earlier_first_sample_that_hides_no_entry_is_no_revision():

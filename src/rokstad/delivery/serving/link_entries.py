@@ -1,11 +1,12 @@
 """The entries of an owned link. Their index is built on demand, so no failover waits for it."""
 
 import asyncio
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from functools import partial
 
 from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.errors import UnavailableError
+from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.records import ENTRY_PAGE_PREFIX, ChunkHeader
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from rokstad.series import entry_checkpoints as checkpoints
@@ -16,12 +17,10 @@ from rokstad.storage.store import Store
 
 
 class LinkEntries:
-    """Follows the pages among `chunks`, which are the link's majority-durable headers."""
+    """Follows the pages among the majority-durable chunks of `owned`."""
 
-    def __init__(
-        self, store: Store, link: str, chunks: Mapping[str, ChunkHeader], workers: WorkerPool
-    ) -> None:
-        self._store, self._link, self._chunks, self._workers = store, link, chunks, workers
+    def __init__(self, store: Store, owned: OwnedLink, workers: WorkerPool) -> None:
+        self._store, self._owned, self._link, self._workers = store, owned, owned.link, workers
         self._index = EntryIndex()
         self._durable_pages: list[ChunkHeader] = []
         # By the key of a page: the number of its commits that are indexed.
@@ -42,8 +41,9 @@ class LinkEntries:
 
     def scan_pages(self) -> bool:
         """Take a change of the headers, and return whether there are new commits."""
+        chunks = self._owned.view.stored.chunks  # Each new retention horizon replaces this dict.
         self._durable_pages = [
-            header for key, header in self._chunks.items() if key.startswith(ENTRY_PAGE_PREFIX)
+            header for key, header in chunks.items() if key.startswith(ENTRY_PAGE_PREFIX)
         ]
         previous, self.revision = self.revision, sum(each.end for each in self._durable_pages)
         return self.revision != previous

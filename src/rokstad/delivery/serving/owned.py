@@ -278,7 +278,7 @@ class ServedLinks:
                 source = LinkSource(event.owned.summary, event.owned.sensors, event.owned.view)
                 self.links[event.link] = ServedLink(event.owned, source, LatestSamples(source))
                 self.links[event.link].entries = LinkEntries(
-                    self._context.store, event.link, event.owned.view.stored.chunks, self._workers
+                    self._context.store, event.owned, self._workers
                 )
             case OwnershipEnded():
                 self.links.pop(event.link, None)
