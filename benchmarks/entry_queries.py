@@ -49,7 +49,7 @@ def time_query(name: str, send_query):
 
 def time_queries(client, options: argparse.Namespace) -> None:
     years, year_seconds = range(options.years), 3600 * HOURS_PER_YEAR
-    indices = range(-(-options.instruments // DAM_COUNT))
+    indices = range(-(-options.instruments // options.dams))
     values = np.stack([generate_series(options.seed, index, years) for index in indices])
     first, dam = {"sensor": name_instrument(0)}, {"dam": "dam-00"}
     day, year = (
@@ -110,6 +110,7 @@ def time_failovers(cluster, name: str, dam: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--instruments", type=int, default=2000)
+    parser.add_argument("--dams", type=int, default=DAM_COUNT)
     parser.add_argument("--years", type=int, default=15)
     parser.add_argument("--manual-sensors", type=int, default=5)
     parser.add_argument("--days-per-load", type=int, help="by default, one load has all years")
@@ -118,7 +119,7 @@ def main() -> None:
     count, years = options.instruments, range(options.years)
     sensors = [
         SensorInfo(
-            name_instrument(index), f"dam-{index * DAM_COUNT // count:02d}", "", "piezometer"
+            name_instrument(index), f"dam-{index * options.dams // count:02d}", "", "piezometer"
         )
         for index in range(count)
     ]

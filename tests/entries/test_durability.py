@@ -7,6 +7,7 @@ import pytest
 from rokstad.errors import UnavailableError
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.series.entries import MIN_ENTRY_SECOND
+from rokstad.series.entry_checkpoints import MERGE_COMMIT_COUNT
 from rokstad.storage.packed_summary import PERIOD_SECONDS
 from tests.support.backup_history import (
     END,
@@ -80,6 +81,20 @@ def test_entries_survive_failover_damage_rebuilds_and_moves(tmp_path):
         cluster.wait_until(
             lambda: sum(bool(list_part_files(cluster, name)) for name in cluster.processes) == 1
         )
+        check_entries(cluster, expected)
+
+
+def test_every_replica_merges_small_writes_for_the_next_owner(tmp_path):
+    def has_checkpoint(name):
+        return any(cluster.get_data_directory(name).glob("store/entries/*/merged/checkpoint"))
+
+    expected = create_series("a").slice(0, 2 * MERGE_COMMIT_COUNT + 1)
+    with start_cluster(tmp_path / "cluster", MANUAL_SENSORS, node_count=3) as cluster:
+        with cluster.create_client() as client:
+            for row in expected.to_pylist():
+                client.add_reading("a", row["value"], timestamp=row["timestamp"])
+        cluster.wait_until(lambda: all(map(has_checkpoint, cluster.processes)))
+        cluster.kill_nodes(cluster.get_owner(LINK))
         check_entries(cluster, expected)
 
 

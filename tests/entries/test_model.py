@@ -60,7 +60,7 @@ async def write_random_load(node, model, rng):
     rows = [(*key, value) for key, value in rng.sample(list(values.items()), len(values))]
     conflict_count = sum(stored.get(key, value) != value for key, value in values.items())
     counts = len(values), len(values.keys() - stored.keys()), conflict_count
-    checked = await node.writer.check_entries(build_table(rows))
+    checked = await node.writer.check_entries(build_table(rows), is_correction=is_correction)
     assert (checked.row_count, checked.new_count, checked.conflict_count) == counts
     if rng.random() < 0.5:
         write = node.writer.write_entries(build_table(rows), AUTHOR, is_correction=is_correction)

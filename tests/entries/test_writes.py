@@ -12,6 +12,7 @@ from rokstad.errors import ConflictError, InvalidInputError, UnavailableError
 from rokstad.ownership.events import RecordsCommitted
 from rokstad.protocol.inventory import Formula, SensorInfo
 from rokstad.protocol.records import StateRecord
+from rokstad.series import entry_checkpoints
 from rokstad.series.entries import MIN_ENTRY_SECOND, StagedPart
 from rokstad.storage.entry_parts import Entries, decode_part, encode_parts
 from rokstad.storage.summary import HORIZON_KEY, encode_horizon, merge_records
@@ -150,6 +151,33 @@ async def test_correction_keeps_the_old_value_and_survives_a_repeated_load():
     ]
 
 
+@pytest.mark.parametrize("row_count", [6, 3000])
+@pytest.mark.parametrize("is_merged", [False, True])
+async def test_grown_file_undoes_no_correction_or_withdrawal(row_count, is_merged, monkeypatch):
+    monkeypatch.setattr(entry_checkpoints, "MERGE_COMMIT_COUNT", 1 if is_merged else 100)
+    node, rows = EntryNode(SENSORS), [("a", second, float(second)) for second in range(row_count)]
+    await write_rows(node, *rows[:-1])
+    await node.writer.withdraw_entries("a", 0, 2, AUTHOR)
+    correction = await write_rows(node, ("a", 3, -1.0), is_correction=True)
+    for selected, new_count in ((rows[:-1], 0), (rows, 1), (rows, 0)):
+        checked = await node.writer.check_entries(build_table(selected))
+        for result in (checked, await write_rows(node, *selected)):
+            counts = result.new_count, result.conflict_count, result.skipped_count
+            assert counts == (new_count, 0, 3) and result.row_count == len(selected)
+    node.begin_epoch()
+    assert await node.read_rows("a") == [rows[2], ("a", 3, -1.0), *rows[4:]]
+    assert [each.state for each in await node.writer.list_versions("a", 0, 1)] == ["withdrawn"]
+    with pytest.raises(ConflictError):
+        await write_rows(node, ("a", 3, 3.0))
+
+    checked = await node.writer.check_entries(build_table(rows), is_correction=True)
+    assert (checked.new_count, checked.conflict_count, checked.skipped_count) == (2, 1, 0)
+    await node.writer.withdraw_load(correction.load_id, AUTHOR)
+    assert await node.read_rows("a") == rows[2:]
+    await write_rows(node, *rows, is_correction=True)
+    assert await node.read_rows("a") == rows
+
+
 async def test_withdrawn_entry_can_be_entered_again():
     node = EntryNode(SENSORS)
     load_id = (await write_rows(node, ("a", 1, 1.0))).load_id
@@ -227,7 +255,9 @@ async def test_commits_share_pages_and_outlast_the_retention():
         await write_rows(node, ("a", second, 1.0))
     horizon = encode_horizon(int(time.time()) + 86_400)
     await node.write_records(LINK, [StateRecord(HORIZON_KEY, (1, 1), horizon)])
+    await write_rows(node, ("a", -1, 2.0))
+    assert await node.read_rows(end=0) == [("a", -1, 2.0)]
     node.begin_epoch()
     assert len(node.store.get_summary(LINK).chunks) == 1
     assert node.owned_links[LINK].summary.chunks == {}
-    assert len(await node.read_rows()) == 100
+    assert len(await node.read_rows()) == 101

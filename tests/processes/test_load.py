@@ -26,6 +26,7 @@ from tests.support.preloaded import create_http_client
 NAMES = [
     "exact",
     "repeat",
+    "grown",
     "bad",
     "kept",
     "known",
@@ -108,6 +109,21 @@ def test_values_are_exact_at_their_own_times(run, client, write_file):
     expected = {datetime.fromisoformat(text).timestamp(): value for text, value in rows.items()}
     assert read_values(client, "exact") == expected
     assert client.get_gaps(sensor="exact").num_rows == 0
+
+
+def test_grown_file_restores_a_corrected_or_withdrawn_value_only_as_a_correction(
+    run, client, write_file
+):
+    run("load", write_file(format_rows("grown", 1.5, 2.5)))
+    run("entry", "withdraw", "grown", "--at=2020-01-01", "--reason=Spike")
+    run("entry", "add", "grown", "5", "--at=2020-01-02", "--correct", "--reason=Misread")
+    path = write_file(format_rows("grown", 1.5, 2.5, 3.5))
+    for summary in ("1 new, 2 already stored", "Nothing changed"):
+        output = run("load", path)
+        assert summary in output and "2 of the stored readings have been corrected" in output
+        assert list(read_values(client, "grown").values()) == [5, 3.5]
+    assert "1 new, 1 already stored, 1 corrected" in run("load", path, "--correct", "--reason=No")
+    assert list(read_values(client, "grown").values()) == [1.5, 2.5, 3.5]
 
 
 def test_repetition_correction_and_withdrawal(run, client, write_file):

@@ -167,6 +167,11 @@ def print_result(result: "WriteResult", *, correct: bool, dry_run: bool, as_json
         typer.echo(f"Stored as load {format_cell(result.load_id)}: {counts}.")
     elif not result.conflict_count:
         typer.echo(f"Nothing changed: all {result.row_count:,} readings are stored already.")
+    if result.skipped_count and not as_json:
+        typer.echo(
+            f"{result.skipped_count:,} of the stored readings have been corrected or withdrawn, "
+            "and stay so. To restore them, pass --correct and --reason."
+        )
     if result.conflicts and not as_json:
         rows = [
             (each.sensor_id, _format_time(each.timestamp), each.stored_value, each.value)

@@ -91,7 +91,7 @@ def load_files(
             raise InvalidInputError(load_plan.describe_unknown_sensors(unknown_ids, list(known)))
         if register is None:
             plan.remove_sensors(unknown_ids)
-        result = _compare_readings(client, plan, known)
+        result = _compare_readings(client, plan, known, correct=correct)
         is_needed = result.new_count or result.conflict_count
         must_store = not dry_run and is_needed and (correct or not result.conflict_count)
         if unknown_ids and register is not None and must_store:
@@ -110,7 +110,9 @@ def load_files(
     print_result(result, correct=correct, dry_run=dry_run, as_json=as_json)
 
 
-def _compare_readings(client: "Client", plan: "LoadPlan", known: "Register") -> "WriteResult":
+def _compare_readings(
+    client: "Client", plan: "LoadPlan", known: "Register", *, correct: bool
+) -> "WriteResult":
     """Compare before anything is stored, since the batches of a refused load stay on the disks."""
     sensor_ids = [
         sensor_id
@@ -119,7 +121,7 @@ def _compare_readings(client: "Client", plan: "LoadPlan", known: "Register") -> 
     ]
     with create_progress() as progress:
         series = plan.iterate_series(sensor_ids, known, add_task(progress, "Comparing"))
-        result = client.compare_series(series)
+        result = client.compare_series(series, correct=correct)
     result.new_count += plan.row_counts.total() - result.row_count
     result.row_count = plan.row_counts.total()
     return result

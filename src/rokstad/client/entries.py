@@ -77,7 +77,7 @@ class EntryMethods:
         """
         series = list(_split_table(readings))
         # A load that is refused when it commits would leave its batches on the disks.
-        comparison = self.compare_series(series)
+        comparison = self.compare_series(series, correct=correct)
         if dry_run or not comparison.row_count:
             return comparison
         if not correct:
@@ -100,7 +100,7 @@ class EntryMethods:
         if correct and not reason.strip():
             raise InvalidInputError("a correction needs a reason")
         keys = defaultdict(list)
-        for staged_parts in self._send_batches(series, list[StagedPart], dry_run=False):
+        for staged_parts in self._send_batches(series, list[StagedPart]):
             for part in staged_parts:
                 keys[part.link].append(part.key)
         if not keys:
@@ -109,13 +109,16 @@ class EntryMethods:
         body = {"parts": parts, "correct": correct, "reason": reason, "source": source}
         return _exchange(self._nodes, "POST", "/api/v1/loads", WriteResult, json=body)
 
-    def compare_series(self, series: Iterable[SensorReadings]) -> WriteResult:
+    def compare_series(
+        self, series: Iterable[SensorReadings], *, correct: bool = False
+    ) -> WriteResult:
         """Return how the argument of `load_series` compares with the stored readings."""
         total = WriteResult()
-        for result in self._send_batches(series, WriteResult, dry_run=True):
+        for result in self._send_batches(series, WriteResult, dry_run=True, correct=correct):
             total.row_count += result.row_count
             total.new_count += result.new_count
             total.unchanged_count += result.unchanged_count
+            total.skipped_count += result.skipped_count
             total.conflict_count += result.conflict_count
             total.conflicts = (total.conflicts + result.conflicts)[:MAX_LISTED_CONFLICTS]
         return total
@@ -148,10 +151,10 @@ class EntryMethods:
         return _exchange(self._nodes, "POST", "/api/v1/entries/withdrawals", WriteResult, json=body)
 
     def _send_batches(
-        self, series: Iterable[SensorReadings], body_type: type[_Body], *, dry_run: bool
+        self, series: Iterable[SensorReadings], body_type: type[_Body], **parameters: bool
     ) -> Iterator[_Body]:
         def send_batch(nodes: NodePool, batch: list[SensorReadings]) -> _Body:
-            arguments = {"params": {"dry_run": dry_run}, "content": views.encode_batch(batch)}
+            arguments = {"params": parameters, "content": views.encode_batch(batch)}
             return _exchange(nodes, "POST", views.BATCH_PATH, body_type, **arguments)
 
         # The node that receives a batch encodes it, so they take turns.

@@ -40,7 +40,8 @@ class WriteResult:
     """The outcome of a write. `is_stored` is false if it has changed nothing.
 
     `conflict_count` is the number of stored values that differ, which a correction replaces.
-    `conflicts` has the first of them.
+    `conflicts` has the first of them. `skipped_count` of the unchanged readings repeat a corrected
+    or withdrawn value, which only a correction restores.
     """
 
     load_id: str = ""
@@ -50,6 +51,7 @@ class WriteResult:
     conflict_count: int = 0
     conflicts: list[ConflictView] = field(default_factory=list)
     is_stored: bool = False
+    skipped_count: int = 0
 
 
 @dataclass(slots=True)

@@ -4,19 +4,28 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from rokstad.arrays import BoolArray
 from rokstad.entries.batches import create_duplicate_error
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from rokstad.series.entries import MAX_LISTED_CONFLICTS, Conflict, LoadResult
 from rokstad.series.entry_index import END, ROW_COUNT, START, split_runs
-from rokstad.series.entry_reader import EntryReader
+from rokstad.series.entry_reader import EntryReader, Versions
 from rokstad.steps import Steps
-from rokstad.storage.entry_parts import Entries
+from rokstad.storage.entry_parts import Entries, Run
 
 
 def compare_load(
-    load_id: str, sensor_ids: Iterable[str], written: EntryReader, stored: EntryReader
+    load_id: str,
+    sensor_ids: Iterable[str],
+    written: EntryReader,
+    stored: EntryReader,
+    skipped_runs: list[Run] | None = None,
 ) -> Steps[LoadResult]:
-    """Count the rows of `written`, which has only the load. Disjoint runs are not read."""
+    """Count the rows of `written`, which has only the load. Disjoint runs are not read.
+
+    With `skipped_runs`, a row that repeats a corrected or withdrawn value counts as unchanged, and
+    is added to that list.
+    """
     result = LoadResult(load_id)
     for sensor_id in sensor_ids:
         runs = written.index.select_runs(sensor_id, MIN_SECOND, MAX_SECOND, written.revision)
@@ -30,8 +39,16 @@ def compare_load(
         both = np.vstack([runs, stored_runs])
         for start, end, _ in split_runs(both[np.argsort(both[:, START])], *span[1:]):
             if (entries := _read_distinct(written, sensor_id, start, end)).seconds.size:
-                previous = stored.read_piece(sensor_id, start, end)
-                result.add_result(_compare_entries(sensor_id, entries, previous))
+                versions = stored.read_versions(sensor_id, start, end)
+                if skipped_runs is not None and (rows := _find_superseded(entries, versions)).any():
+                    edges = np.flatnonzero(np.diff(rows, prepend=False, append=False)).tolist()
+                    for first, stop in zip(edges[::2], edges[1::2], strict=True):
+                        bounds = int(entries.seconds[first]), int(entries.seconds[stop - 1]) + 1
+                        skipped_runs.append(Run(sensor_id, *bounds, stop - first))
+                    count = int(rows.sum())
+                    result.add_result(LoadResult("", count, 0, count, skipped_count=count))
+                    entries = entries.select_rows(np.flatnonzero(~rows))
+                result.add_result(_compare_entries(sensor_id, entries, versions.select_current()))
             yield
     return result
 
@@ -42,6 +59,18 @@ def _read_distinct(written: EntryReader, sensor_id: str, start: int, end: int) -
     for row in np.flatnonzero(~is_last[:-1] & (values[1:] != values[:-1]))[:1]:
         raise create_duplicate_error(sensor_id, int(seconds[row]), *values[row : row + 2].tolist())
     return Entries(seconds[is_last], values[is_last])
+
+
+def _find_superseded(written: Entries, versions: Versions) -> BoolArray:
+    """Return whether each row of `written` is among `versions`, but is not the current one."""
+    rows = written.seconds[:-1].searchsorted(versions.seconds)
+    is_equal = (written.seconds[rows] == versions.seconds) & (
+        written.values[rows] == versions.values
+    )
+    is_superseded = np.zeros(written.seconds.size, np.bool_)
+    is_superseded[rows[is_equal]] = True
+    is_superseded[rows[is_equal & versions.find_current_rows()]] = False
+    return is_superseded
 
 
 def _compare_entries(sensor_id: str, written: Entries, stored: Entries) -> LoadResult:

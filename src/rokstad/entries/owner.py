@@ -145,6 +145,7 @@ class EntryHandlers:
             stored = await served.entries.create_reader()
             if earlier := stored.index.find_request(request.load.request_id):
                 result = LoadResult(earlier.load.load_id, *earlier.counts, is_stored=True)
+                result.skipped_count = earlier.count_skipped_rows()
                 return calls.CommitReply(result)
             if request.load.kind == "withdrawal":
                 commit, reply = await self._plan_withdrawal(served, request, stored)
@@ -164,6 +165,8 @@ class EntryHandlers:
         epoch_number = served.owned.epoch.number
         _append_commit(journal, replace(commit, epoch_number=epoch_number, revision=revision + 1))
         await self._confirm_journal(served, journal)
+        if served.entries.revision <= revision:
+            raise UnavailableError(f"link {served.owned.link!r} does not show its new commit")
 
     async def _confirm_journal(self, served: ServedLink, journal: _Journal) -> None:
         """Return once the link's index has every commit, and the local store has its parts."""
@@ -196,11 +199,13 @@ class EntryHandlers:
                 yield
             return parts
 
-        def compare_entries() -> Steps[LoadResult]:
+        def compare_entries(skipped_runs: list[Run] | None) -> Steps[LoadResult]:
             parts = {part.key: part for part in request.parts}
             written = EntryReader(self._store, link, EntryIndex([commit]), parts=parts)
             sensor_ids = dict.fromkeys(run.sensor_id for run in commit.list_runs())
-            return (yield from compare_load(load.load_id, sensor_ids, written, stored))
+            return (
+                yield from compare_load(load.load_id, sensor_ids, written, stored, skipped_runs)
+            )
 
         commit = Commit(load, await workers.run_steps(read_runs(), lambda: None))
         _validate_runs(served, commit.list_runs(), request.dams)
@@ -208,17 +213,25 @@ class EntryHandlers:
         for index in stored.index.find_load(load.load_id)[-1:] if is_staged else ():
             # Later loads cannot have changed its rows.
             if all(each.load.kind == "load" for each in stored.index.commits[index + 1 :]):
-                row_count = stored.index.commits[index].counts[0]
-                return None, calls.CommitReply(LoadResult(load.load_id, row_count, 0, row_count))
-        result = await workers.run_steps(compare_entries(), lambda: None)
+                earlier = stored.index.commits[index]
+                result = LoadResult(load.load_id, earlier.counts[0], 0, earlier.counts[0])
+                result.skipped_count = earlier.count_skipped_rows()
+                return None, calls.CommitReply(result)
+        skipped_runs: list[Run] = []
+        steps = compare_entries(skipped_runs if load.kind == "load" else None)
+        result = await workers.run_steps(steps, lambda: None)
+        if result.skipped_count == result.row_count:
+            # A write of nothing but such values is meant to enter them again.
+            skipped_runs, result = [], await workers.run_steps(compare_entries(None), lambda: None)
         is_needed, is_refused = result.unchanged_count < result.row_count, False
         if load.kind == "load" and stored.index.find_load(load.load_id):
             # A repeated load undoes no correction or withdrawal, unless none of it remains.
-            is_needed = result.new_count == result.row_count
+            is_needed = result.new_count > 0 and not result.conflict_count
         elif load.kind == "load":
             is_refused = result.conflict_count > 0
         if not is_staged:
             commit = Commit(load, inline=request.parts[0])
+        commit = replace(commit, skipped_runs=skipped_runs)
         return commit if is_needed and not is_refused else None, calls.CommitReply(
             result, is_refused
         )

@@ -70,11 +70,13 @@ class EntryWriter:
 
         return await self._commit_requests(load, await _run_all(map(build_request, parts)))
 
-    async def check_entries(self, table: pa.Table, *, dams: Collection[str] = ()) -> LoadResult:
+    async def check_entries(
+        self, table: pa.Table, *, dams: Collection[str] = (), is_correction: bool = False
+    ) -> LoadResult:
         """Return how a batch compares with the stored entries, and store nothing."""
         parts = await self._encode_batch(table, dams)
         keys = (part.key for each in parts.values() for part in each)
-        load = _create_load(keys, "load", Author("", 0), "")
+        load = _create_load(keys, "correction" if is_correction else "load", Author("", 0, "-"), "")
         requests = (
             calls.CommitRequest(link, load, tuple(dams), parts=group, is_dry_run=True)
             for link in parts

@@ -39,6 +39,7 @@ class LoadResult:
     """The rows of a write by how they compare with the stored ones, or those of a withdrawal.
 
     A correction has replaced its conflicts. Unless `is_stored`, nothing has changed.
+    `skipped_count` of the unchanged rows repeat a corrected or withdrawn value, which stays so.
     """
 
     load_id: str
@@ -48,6 +49,7 @@ class LoadResult:
     conflict_count: int = 0
     conflicts: list[Conflict] = field(default_factory=list)
     is_stored: bool = False
+    skipped_count: int = 0
 
     def add_result(self, other: "LoadResult") -> None:
         """Include the result for other rows."""
@@ -56,6 +58,7 @@ class LoadResult:
         self.unchanged_count += other.unchanged_count
         self.conflict_count += other.conflict_count
         self.conflicts = [*self.conflicts, *other.conflicts][:MAX_LISTED_CONFLICTS]
+        self.skipped_count += other.skipped_count
         self.is_stored |= other.is_stored
 
 

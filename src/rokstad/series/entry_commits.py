@@ -58,11 +58,16 @@ class Commit(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The numbers of rows, of new rows, of unchanged rows and of corrected rows.
     counts: tuple[int, int, int, int] = (0, 0, 0, 0)
     boundaries: list[Boundary] = []
+    # The rows that a load does not write, because they repeat a corrected or withdrawn value.
+    skipped_runs: list[Run] = []
 
     @property
     def rank(self) -> tuple[int, int, int]:
         """The greatest wins. A write that timed out can surface later, below its successors."""
         return self.epoch_number, self.revision, self.load.request_id
+
+    def count_skipped_rows(self) -> int:
+        return sum(run.row_count for run in self.skipped_runs)
 
     def list_runs(self) -> list[Run]:
         """Return the runs that it writes, `withdrawn_run`, or those of `boundaries`."""

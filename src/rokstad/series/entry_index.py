@@ -24,6 +24,8 @@ START, END, ROW_COUNT, COMMIT, PART, OFFSET = range(6)
 INLINE, WITHDRAWN = -1, -2
 # The `PART` of a block of the checkpoint. `OFFSET` indexes `EntryIndex.blocks`, and `COMMIT` is -1.
 MERGED = -3
+# The `PART` of a range whose rows `COMMIT` has in its parts, but does not write.
+SKIPPED = -4
 
 _NO_RUNS = np.empty((0, 6), np.int64)
 # A range is read in pieces of about this many rows.
@@ -230,6 +232,8 @@ class EntryIndex:
                 columns = entries.seconds.tolist(), entries.values.view(np.int64).tolist()
                 for sensor_id, second, bits in zip(ids, *columns, strict=True):
                     rows[sensor_id] += second, second + 1, 1, index, INLINE, bits
+            for run in commit.skipped_runs:
+                rows[run.sensor_id] += run.start, run.end, 0, index, SKIPPED, 0
             for boundary in commit.boundaries:
                 self._boundary_seconds[boundary.run.sensor_id] = boundary.second
                 self.overlap_revision = index + 1
@@ -247,7 +251,7 @@ class EntryIndex:
             added = np.array(values, np.int64).reshape(-1, 6)
             self._tables[sensor_id] = np.vstack([self._tables.get(sensor_id, _NO_RUNS), added])
             end = self._ends.get(sensor_id, MIN_SECOND)
-            self._ends[sensor_id] = int(added[added[:, PART] != WITHDRAWN, END].max(initial=end))
+            self._ends[sensor_id] = int(added[added[:, ROW_COUNT] > 0, END].max(initial=end))
         # Readers take the revision first, so it changes last.
         self.commits += commits
 
@@ -256,7 +260,7 @@ def split_runs(
     runs: IntArray, start: int = MIN_SECOND, end: int = MAX_SECOND, row_count: int = _PIECE_ROWS
 ) -> list[Piece]:
     """Return pieces that cover the entries of a result of `select_runs` within `[start, end)`."""
-    if not (runs := runs[runs[:, PART] != WITHDRAWN]).size:
+    if not (runs := runs[runs[:, ROW_COUNT] > 0]).size:
         return []
     starts, ends = np.maximum(runs[:, START], start), np.minimum(runs[:, END], end)
     counts = np.ceil(runs[:, ROW_COUNT] * ((ends - starts) / (runs[:, END] - runs[:, START])))

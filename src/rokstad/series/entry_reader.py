@@ -18,6 +18,7 @@ from rokstad.series.entry_index import (
     MERGED,
     OFFSET,
     PART,
+    SKIPPED,
     START,
     WITHDRAWN,
     EntryIndex,
@@ -54,6 +55,13 @@ class Versions(NamedTuple):
     def find_last_rows(self) -> BoolArray:
         """Return whether each row is the last of its second."""
         return np.append(self.seconds[1:] != self.seconds[:-1], True)[: self.seconds.size]
+
+    def find_current_rows(self) -> BoolArray:
+        return self.find_last_rows() & ~self.is_withdrawn
+
+    def select_current(self) -> Entries:
+        entries, is_current = Entries(self.seconds, self.values), self.find_current_rows()
+        return entries if is_current.all() else entries.select_rows(np.flatnonzero(is_current))
 
 
 class _BlockCache:
@@ -164,10 +172,7 @@ class EntryReader:
 
     def read_piece(self, sensor_id: str, start: int, end: int) -> Entries:
         """Return the entries of a range that is no larger than a piece."""
-        versions = self.read_versions(sensor_id, start, end)
-        is_current = versions.find_last_rows() & ~versions.is_withdrawn
-        entries = Entries(versions.seconds, versions.values)
-        return entries if is_current.all() else entries.select_rows(np.flatnonzero(is_current))
+        return self.read_versions(sensor_id, start, end).select_current()
 
     def read_versions(
         self, sensor_id: str, start: int, end: int, *, includes_withdrawn: bool = False
@@ -198,6 +203,13 @@ class EntryReader:
         if (seconds[1:] <= seconds[:-1]).any():
             order = np.lexsort((commit_indices, seconds))
             seconds, values, commit_indices = seconds[order], values[order], commit_indices[order]
+        if (skipped := runs[runs[:, PART] == SKIPPED]).size:
+            is_kept = np.ones(seconds.size, np.bool_)
+            for run in skipped:
+                masked = slice(*seconds.searchsorted(run[[START, END]]))
+                is_kept[masked] &= commit_indices[masked] != run[COMMIT]
+            seconds, values = seconds[is_kept], values[is_kept]
+            commit_indices = commit_indices[is_kept]
         is_withdrawn = np.zeros(seconds.size, np.bool_)
         for run in runs[runs[:, PART] == WITHDRAWN]:
             masked = slice(*seconds.searchsorted(run[[START, END]]))

@@ -94,7 +94,9 @@ def create_entry_router(context: NodeContext, delivery: DeliveryService) -> APIR
         values = [each.value for each in body.readings]
         table = pa.table({"sensor_id": sensor_ids, "timestamp": seconds, "value": values})
         if body.dry_run:
-            return _encode_result(await writer.check_entries(table, dams=scope.dams))
+            return _encode_result(
+                await writer.check_entries(table, dams=scope.dams, is_correction=body.correct)
+            )
         author = _create_author(caller, body.reason)
         return _encode_result(
             await writer.write_entries(
@@ -151,13 +153,16 @@ def create_entry_router(context: NodeContext, delivery: DeliveryService) -> APIR
         reservations: Reservations,
         scope: CallerScope,
         dry_run: bool = False,
+        correct: bool = False,
     ) -> Response:
         """Store a batch of a load invisibly, and return its parts. `dry_run` only compares it."""
         reservations.enter_context(batches.reserve_units())
         table = await delivery.query_workers.run_function(views.decode_batch, await request.body())
         scope.require_sensors(table["sensor_id"].chunk(0).dictionary.to_pylist())
         if dry_run:
-            return _encode_result(await writer.check_entries(table, dams=scope.dams))
+            return _encode_result(
+                await writer.check_entries(table, dams=scope.dams, is_correction=correct)
+            )
         return encode_json_response(await writer.stage_entries(table, dams=scope.dams))
 
     @router.post("/loads", include_in_schema=False)
@@ -240,5 +245,6 @@ def _encode_result(result: LoadResult) -> Response:
         result.conflict_count,
         conflicts,
         result.is_stored,
+        result.skipped_count,
     )
     return encode_json_response(body)
