@@ -37,5 +37,5 @@ Three nodes, 200 hourly sensors of three years, through the Python client, one r
 
 In one process, ten days of a radio sensor stream in 0.36 s, its calibration in 0.55 s, and a difference of two links in 0.70 s. A stream of 30,000 computed sensors takes 0.75 s to open and holds 37 MB. [468](468-cost-of-formulas.md) has the fleet.
 
-## What remains
-A load after a sensor's position is delivered row by row, also to MQTT, where each entry is a message. A load of hundreds of millions of rows delays that link's feed by hours.
+## Loads and MQTT
+A load after a sensor's position is delivered row by row. The MQTT feed first did that too, at 5,600 messages a second, which would have been 13 hours for 263 million values. It now moves its position past written entries that are over four days old, and announces them as one range.

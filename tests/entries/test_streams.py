@@ -12,7 +12,7 @@ from rokstad.delivery.schemas import get_stream_schema
 from rokstad.delivery.selection import Selection
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import LostRange
-from rokstad.protocol.seconds import MAX_SECOND
+from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from tests.support.entries import AUTHOR, list_rows
 from tests.support.live import GROUP, LiveNode
 
@@ -91,6 +91,31 @@ async def test_earlier_first_sample_announces_the_delivered_entries_that_it_hide
         ("double", 15),
     }
     assert consumer.checkpoint.revision == revision + 1
+
+
+async def test_stream_with_an_age_limit_announces_a_loaded_archive_instead():
+    node = LiveNode(SENSORS)
+    node.set_formula("c", '2 * "level"')
+    consumer = await node.open_consumer("level", "c")
+    await consumer.drain_rows()
+    consumer.stream.first_entry_second = 9990
+    await node.enter_rows(*(("level", second, 1.0) for second in range(0, 10_001, 10)))
+    rows = [
+        (name, s, value) for name, value in (("c", 2.0), ("level", 1.0)) for s in (9990, 10_000)
+    ]
+    assert sorted(await consumer.drain_rows(max_rows=100)) == rows
+    assert consumer.take_changed() == [("c", MIN_SECOND, 9990), ("level", MIN_SECOND, 9990)]
+
+
+async def test_live_computed_rows_do_not_wait_for_a_load():
+    node = LiveNode(SENSORS)
+    node.set_formula("c", '2 * "p"')
+    consumer = await node.open_consumer("level", "c")
+    await node.enter_rows(*(("level", second, 1.0) for second in range(5000)))
+    for second in range(5):
+        await node.collect_values("p", second, [0])
+        await consumer.poll_once(100)
+    assert len(consumer.rows["c"]) >= 4 and len(consumer.rows["level"]) <= 500
 
 
 async def test_latest_begins_at_the_newest_row_of_each_kind_of_sensor():

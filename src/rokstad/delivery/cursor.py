@@ -73,6 +73,8 @@ class Cursor:
     revision: int = 0
     entry_revisions: Mapping[str, int | None] = field(default_factory=dict)
     is_live: bool = False
+    # Not encoded. Written entries that are older than this are announced, and not delivered.
+    max_entry_age: int | None = None
 
 
 class _PackedCursor(msgspec.Struct, array_like=True):

@@ -40,8 +40,8 @@ from rokstad.delivery.views import ChangedRange, Checkpoint, WaitingSensor
 from rokstad.errors import UnavailableError
 from rokstad.formulas.register import get_formula_index
 from rokstad.formulas.rows import Rows
-from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range, add_ranges
+from rokstad.protocol.inventory import SensorInfo, has_radio
+from rokstad.protocol.ranges import Range, add_range, add_ranges
 from rokstad.protocol.records import Block, TimeErrorRange
 from rokstad.series.register import find_changed_ranges
 from rokstad.storage.coverage import clip_ranges
@@ -60,6 +60,9 @@ class OrderedStream:
         self.catalog = catalog
         self._positions = StreamPositions(cursor, catalog)
         self._start, self._is_live = cursor.start, cursor.is_live or cursor.start == LATEST
+        self._max_entry_age = cursor.max_entry_age
+        # Rows before this second that a write adds are skipped, and announced as changed.
+        self.first_entry_second = MIN_SECOND
         self._computed = ComputedStream(
             catalog.links, self._list_computed_series(), cursor.request_second or MAX_SECOND
         )
@@ -139,7 +142,9 @@ class OrderedStream:
             for block in (each for each in delta.entries if each.payload):
                 seconds, values = block.unpack_rows()
                 rows = Rows(seconds, values, 0.0, np.zeros(seconds.size, np.int8))
-                parts.append((sensors[block.stream_id], rows))
+                position = self._positions.seconds[link][block.stream_id]
+                if (rows := rows.clip_rows(position, MAX_SECOND)).seconds.size:
+                    parts.append((sensors[block.stream_id], rows))
         runs, payloads = self.advance_positions(deltas)
         if self._computed.has_ready_rows:
             parts += self._compute_rows(options)
@@ -169,7 +174,7 @@ class OrderedStream:
                 continue
             sensors, self._waiting[link] = self.catalog.links[link], delta.waiting
             for entries in delta.entries:
-                seconds[entries.stream_id] = entries.end
+                seconds[entries.stream_id] = max(seconds[entries.stream_id], entries.end)
             for block in delta.blocks:
                 seconds[block.stream_id] = block.end
                 if block.start < block.end:
@@ -229,7 +234,12 @@ class OrderedStream:
         """Return the position after the last batch."""
         revisions = {link: each for link, each in self._entry_revisions.items() if each != 0}
         cursor = self._positions.build_cursor()
-        return replace(cursor, entry_revisions=revisions, is_live=self._is_live)
+        return replace(
+            cursor,
+            entry_revisions=revisions,
+            is_live=self._is_live,
+            max_entry_age=self._max_entry_age,
+        )
 
     def build_checkpoint(self, unavailable_links: Iterable[str] = ()) -> Checkpoint:
         """Return the cursor and the sensors at which the stream is waiting."""
@@ -319,16 +329,31 @@ class OrderedStream:
         """List the changed seconds that the stream has passed. The others will be rows."""
         sensors = self.catalog.links[link]
         stored = (each for each in sensors if each.sensor_id in changes and not each.formulas)
-        changed = {
-            e.sensor_id: [*changes[e.sensor_id]] for e in self._positions.list_selected(stored)
-        }
+        changed: dict[str, list[Range]] = {}
+        for sensor in self._positions.list_selected(stored):
+            changed[sensor.sensor_id] = ranges = [*changes[sensor.sensor_id]]
+            self._skip_old_rows(sensor, ranges)
         for series, ranges in self._computed.apply_changes(changes).items():
+            has_radio_input = any(has_radio(each.source.sensor) for each in series.readers)
+            position = None if has_radio_input else self._skip_old_rows(series.sensor, ranges)
+            if position is not None:
+                self._computed.seek_series(series, position)
             add_ranges(changed.setdefault(series.sensor.sensor_id, []), ranges)
         for sensor_id, ranges in changed.items():
             position = self._positions.get_position(sensor_id)
             self._changed_ranges += _describe_ranges(
                 {sensor_id: clip_ranges(ranges, self._start, position)}
             )
+
+    def _skip_old_rows(self, sensor: SensorInfo, ranges: list[Range]) -> int | None:
+        """Pass the old part of the written `ranges`, add that to them, and return the position."""
+        seconds = self._positions.seconds[sensor.link]
+        position, end = int(seconds[sensor.address]), min(ranges[-1][1], self.first_entry_second)
+        if not (LATEST < position < end and ranges[0][0] < end):
+            return None
+        add_range(ranges, position, end)
+        seconds[sensor.address] = end
+        return end
 
     def _list_corrected_ranges(self, cursor: Cursor) -> list[ChangedRange]:
         """Return the selected rows that may differ from those of the revision of `cursor`."""

@@ -90,6 +90,8 @@ class StreamFollower:
                         # A new stream finds the installation that has each of these positions.
                         break
                     options = RowOptions(schema, annotations=self._get_annotations())
+                    if cursor.max_entry_age is not None:
+                        stream.first_entry_second = int(time.time()) - cursor.max_entry_age
                     readings = stream.apply_deltas(deltas, options)
                     if (
                         readings.num_rows

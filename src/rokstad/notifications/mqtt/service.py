@@ -8,13 +8,14 @@ import contextlib
 import hashlib
 import math
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 import msgspec
 import pyarrow.compute as pc
 import structlog
 
+from rokstad.alarms.exact_series import RECENT_SECONDS
 from rokstad.context.documents import DocumentHandle
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.cursor import LATEST, Cursor, SensorPosition, decode_cursor, encode_cursor
@@ -190,7 +191,9 @@ class MqttService:
             stack.callback(status.take_progress, connection)
             async with self._connect_lock:
                 await stack.enter_async_context(connection)
-            batches = self._delivery.follow_stream(decode_cursor(position.cursor), FEED_SCHEMA)
+            # A loaded archive would take a message per value, and delay the live rows by hours.
+            cursor = replace(decode_cursor(position.cursor), max_entry_age=RECENT_SECONDS)
+            batches = self._delivery.follow_stream(cursor, FEED_SCHEMA)
             stack.push_async_callback(batches.aclose)
             stored_cursor, deadline, is_polled = position.cursor, time.monotonic(), False
             async for batch in batches:
