@@ -188,7 +188,26 @@ async def test_successor_of_a_gauge_raises_while_the_old_one_has_a_backlog():
     assert node.workers[GROUP].state.progress.evaluated[2] == [(MIN_SECOND, 105)]
     chain = chain[0], replace(chain[1], valid_until=105)
     node.set_configuration(replace(node.context.configuration, links=links | {"L": chain}))
-    assert await node.evaluate_alarms() == [("c", "high", "cancelled", 104)]
+    assert await node.evaluate_alarms() == [
+        ("c", "high", "cancelled", 104),
+        ("c", "no_data", "raised", 105),
+    ]
+
+
+async def test_limit_that_a_stale_input_keeps_from_raising_is_an_alarm():
+    node = LiveNode(SENSORS)
+    node.set_formula("c", '"p" - "level"', max_age=60)
+    node.rules = (*DEFAULT_RULES, LimitRule(name="limit", sensor="c", high_high=100))
+    await node.enter_rows(("level", 0, 1.0))
+    await node.collect_values("p", 0, [0])
+    assert await node.evaluate_alarms() == []
+    await node.collect_values("p", 1, [0] * 599)
+    assert await node.evaluate_alarms() == []
+    await node.collect_values("p", 600, [0] * 100)
+    assert await node.evaluate_alarms() == [("c", "no_data", "raised", 61)]
+    await node.enter_rows(("level", 710, 1.0))
+    await node.collect_values("p", 700, [0] * 20)
+    assert await node.evaluate_alarms() == [("c", "no_data", "cleared", 710)]
 
 
 async def test_listed_sensor_that_gets_a_formula_begins_at_its_newest_row():

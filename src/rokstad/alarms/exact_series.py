@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from rokstad.alarms.excursions import classify_values
 from rokstad.alarms.model import Alarm
+from rokstad.alarms.rules import DEFAULT_RULES
 from rokstad.alarms.state import LinkAlarmState
-from rokstad.alarms.triggers import FORMULA_ERROR, LinkTriggers, list_value_triggers
+from rokstad.alarms.triggers import FORMULA_ERROR, LinkTriggers, Triggers, list_value_triggers
 from rokstad.arrays import FloatArray, IntArray
 from rokstad.codec.packing import pack_symbols, unpack_symbols
 from rokstad.codec.quantizer import MIN_ERROR_BOUND, quantize_values, reconstruct_values
@@ -154,8 +155,48 @@ def convert_early_record(
 def list_followed_sensors(
     sensors: Iterable[SensorInfo], triggers: LinkTriggers
 ) -> list[SensorInfo]:
-    """Return the entered `sensors`, and the computed ones that have a limit."""
-    return [e for e in sensors if not e.formulas or list_value_triggers(triggers[e.address])]
+    """Return the entered `sensors`, and the computed ones with a limit or their own timeout."""
+    return [
+        each
+        for each in sensors
+        if not each.formulas
+        or list_value_triggers(triggers[each.address])
+        or _has_own_timeout(triggers[each.address])
+    ]
+
+
+def check_computed_silence(
+    state: LinkAlarmState, run: ComputedRun, triggers: Triggers, now: float
+) -> None:
+    """Raise and clear `no_data` for a formula of radio inputs, whose `run` has been evaluated.
+
+    Its limits are not checked while its rows have no value, or once an input is retired. Missing
+    rows, and by default a single gauge without values, are left to the alarms of the inputs.
+    """
+    series, table = run.series, state.table
+    address, is_ended = series.sensor.address, series.piece is None and series.end == MAX_SECOND
+    if table.is_active(address, "no_data"):
+        if (seconds := run.rows.seconds[~np.isnan(run.rows.values)]).size:
+            table.clear_alarm(address, "no_data", int(seconds[0]), now=now)
+        return
+    since, trigger = state.progress.silent_since.get(address), triggers.get("no_data")
+    if trigger is None or trigger.limit is None:
+        return
+    if is_ended:
+        message = "The formula has ended with one of its inputs, so its limits are not checked"
+        table.raise_alarm(address, trigger, series.position, now=now, message=message)
+    elif (
+        since is not None
+        and series.position - since >= trigger.limit + series.sensor.interval_seconds
+        and (len(run.inputs) > 1 or _has_own_timeout(triggers))
+    ):
+        message = "The formula has no value, since an input is missing, invalid or too old"
+        table.raise_alarm(address, trigger, since, now=now, message=message)
+
+
+def _has_own_timeout(triggers: Triggers) -> bool:
+    trigger = triggers.get("no_data")
+    return trigger is not None and all(trigger.rule != each.name for each in DEFAULT_RULES)
 
 
 def iterate_value_alarms(state: LinkAlarmState, address: int) -> Iterator[Alarm]:

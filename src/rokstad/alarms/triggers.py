@@ -92,8 +92,8 @@ class TriggerResolver:
     def _resolve_triggers(self, sensor: SensorInfo) -> Triggers:
         rules = self.find_effective_rules(sensor)
         if not has_radio(sensor):
-            # Only entries with an interval can be overdue. A silent input has its own alarm.
-            has_schedule = sensor.interval_seconds > 1 and not sensor.formulas
+            # Entries without an interval cannot be overdue.
+            has_schedule = sensor.interval_seconds > 1 or sensor.formulas
             types = LimitRule | RateOfChangeRule | (NoDataRule if has_schedule else LimitRule)
             sensor, rules = make_exact(sensor), [each for each in rules if isinstance(each, types)]
         key = (sensor.error_bound, sensor.interval_seconds, has_radio(sensor), *rules)

@@ -101,6 +101,10 @@ class SeriesWorker(LinkWorker):
             {*entered} ^ {*progress.entered_addresses}
         )
         for address in progress.evaluated.keys() - continued:
+            second = progress.get_value_end(address) or 0
+            self.state.table.clear_alarm(
+                address, "no_data", second, now=time.time(), is_cancelled=True
+            )
             monitor.values.rewind_series(address, MIN_SECOND)
         progress.entered_addresses = entered
         self._empty_ranges.clear()
@@ -231,6 +235,8 @@ class SeriesWorker(LinkWorker):
         await self._evaluate_batch(monitor, batch, envelopes)
         for run in runs:
             self._close_gaps(monitor, run.series, now)
+            if (address := run.series.sensor.address) not in self._empty_ranges:
+                exact_series.check_computed_silence(self.state, run, monitor.triggers[address], now)
         return True
 
     def _close_gaps(self, monitor: LinkMonitor, series: ComputedSeries, now: float) -> None:
@@ -259,7 +265,11 @@ class SeriesWorker(LinkWorker):
         """Raise the reminders of overdue entries."""
         sensors = self._get_sensors()[: len(monitor.triggers)]
         self._skip_old_entries(monitor, sensors)
-        sensors = [each for each in sensors if "no_data" in monitor.triggers[each.address]]
+        sensors = [
+            each
+            for each in sensors
+            if not each.formulas and "no_data" in monitor.triggers[each.address]
+        ]
         if sensors and self.owned.has_read_quorum:
             with suppress(UnavailableError):
                 entries = self._served.get_link(self._link).entries
