@@ -29,6 +29,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 313: [Where the time goes, after digests, batches and rounds](313-where-the-time-goes.md)
 - 314: [600,000 sensors on separate machines](314-separate-machines.md)
 - 315: [Where the time goes, after compiled blocks and device streams](315-where-the-time-goes-after-compilation.md)
+- 322: [Losing and regaining a site at 600,000 sensors](322-a-site-under-load.md)
+- 323: [Late links catch up one after another](323-late-links-in-turn.md)
 
 ## Coding and prediction
 
@@ -126,6 +128,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 211: [Reading the configuration](211-configuration-reads.md)
 - 230: [What a token limited to one dam could see](230-limited-tokens.md)
 - 320: [Placement that knows the sites](320-zones.md)
+- 321: [Replica sets that overlap](321-overlapping-replica-sets.md)
 
 ## Storage, backup and restore
 

@@ -6,6 +6,7 @@ from itertools import cycle, product
 
 import pytest
 
+from rokstad.ownership import data_plane
 from rokstad.protocol.records import ChunkHeader, LogChunk, LostRange, SeriesStart
 from rokstad.replication import frames, merges, messages, transfers
 from rokstad.storage.range_list import RangeList
@@ -352,3 +353,14 @@ def test_replicas_that_return_together_rarely_ask_each_other():
         cluster.run_for(9)
         assert "recovering" in map(cluster.nodes["D"].get_replica_state, cluster.links)
         assert counts[messages.SummaryRequest] <= 5 * len(cluster.links)
+
+
+def test_node_is_catching_up_only_until_most_replicas_have_recovered(monkeypatch):
+    monkeypatch.setattr(data_plane, "_MAX_RECOVERING_COUNT", 1)
+    with run_cluster(link_count=2, has_gateway=False) as cluster:
+        cluster.kill_nodes("ABC")
+        cluster.start_nodes("A")
+        cluster.run_for(5)
+        assert cluster.nodes["A"].plane.is_catching_up()
+        cluster.start_nodes("BC")
+        cluster.wait_until(lambda: not cluster.nodes["A"].plane.is_catching_up())
