@@ -24,6 +24,7 @@ The guess that the cold start and the earthquake share a cause was wrong. The co
 | Rounds shift the ends by a whole number of block lengths. That replaces the double blocks and the steady lag. | Cold start | 1,060 s | 730 s |
 | No rates during rounds, later reports, and trailers only where the next block is too far | The same | 730 s | 520 s |
 | A lease starts only without a queue; 96 rows of context in a young regime | The same, worst of 12 | 1,020 s | 540 s |
+| That queue may be 1.2 s instead of 0.5 s | 440 sensors: gain; settled p99 age | 1.93; 59 to 61 s | 1.97; 56 s |
 | Ranges predicted from the position | Bits per grant; outage | 27.5; 1,892 s | 23.8; 1,865 s |
 | Up to 2¹⁸ nodes for a long block, with 0.12 bits of margin per symbol instead of 0.16 | Outage; `storm` | 1,865 s; 3,313 s | 1,791 s; 3,147 s |
 | Drifting sensors no longer choose their group's predictor | `storm` | 3,147 s | 3,074 s |
@@ -66,6 +67,7 @@ What is left: profiles that move bits toward a block's start, or an increment fo
 ## Not improved
 - **436 sensors in 240 s.** Polling takes 97 to 100% of the airtime until the model has matured, at about second 350. The first blocks and the young model add about 75 s, which takes two or three skipped rounds.
 - **A whole link's restart** has a p99 age of 106 s against 109. Each sensor spends a cell and an admission, 36 s in all. A header inside the syndrome's packet would save 9 of those 30 bytes.
+- **`hardware-bursts`** has a median of 75.5 s on the seeds from 9301, against 75, and of 79 s on those from 9601.
 - **`hardware-operating`** has no backlog, so nothing here changes its gain.
 - **`storm`** is held by the gateway's duty cycle, which allows 1.55 copies of a beacon. Four bits less per grant would save about 2% of the airtime.
 

@@ -70,6 +70,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 371: [Weak sensors, cold starts, bursts and earthquakes](371-short-backlogs.md)
 - 372: [Envelopes, and detecting the end of shaking](372-envelopes.md)
 - 373: [Cold starts, loss, weak sensors and the earthquake's recovery](373-scheduler-regressions.md)
+- 374: [Rounds in phase with the grid, deeper searches, and the earthquake](374-rounds-in-phase.md)
 
 ## Devices, identity and time
 
