@@ -46,3 +46,15 @@ def test_unconfirmed_write_may_take_effect_late_and_a_restore_may_undo_a_later_o
     assert not list(check_entry_history(EntryHistory([LOAD, UNCONFIRMED], reads)))
     assert not list(check_entry_history(EntryHistory([LOAD], [create_read(9, 0)], [(1.5, 8)])))
     assert list(check_entry_history(EntryHistory([LOAD], [create_read(9, 0)], [(2.5, 8)])))
+
+
+@pytest.mark.parametrize(
+    ("writes", "reads"),
+    [
+        pytest.param([LOAD], [create_read(4, 0)], id="lost before the restore"),
+        pytest.param([LOAD], [create_read(9, 10), create_read(10, 0)], id="lost after the restore"),
+        pytest.param([LOAD, EntryWrite(SLOT, "load", 20, 3, 4)], [], id="conflict before it"),
+    ],
+)
+def test_restore_excuses_only_what_it_can_have_undone(writes, reads):
+    assert list(check_entry_history(EntryHistory(writes, reads, [(1.5, 8)])))

@@ -96,9 +96,19 @@ def check_entry_history(history: EntryHistory) -> Iterator[str]:
         if row_count != read.seconds.size:
             yield f"{read.sensor_id}: has rows that nobody wrote at {read.received_at:.2f}"
 
-    def is_undone(write: EntryWrite, time: float) -> bool:
+    reads_by_number = defaultdict(list)
+    for _, read, number in observations:
+        reads_by_number[number].append(read)
+
+    def is_undone(write: EntryWrite, started_at: float, ended_at: float) -> bool:
+        """Return whether a restore may have hidden `write` from the request with these times."""
         return any(
-            start < known_times[write.number] and write.started_at < end and start < time
+            start < known_times[write.number]
+            and write.started_at < end < ended_at
+            and not any(
+                end < read.started_at and read.received_at < started_at
+                for read in reads_by_number[write.number]
+            )
             for start, end in history.restore_periods
         )
 
@@ -115,14 +125,15 @@ def check_entry_history(history: EntryHistory) -> Iterator[str]:
             continue
         for each in writes[slot]:
             is_later = max(ends) < each.started_at and known_times[each.number] < read.started_at
-            if is_later and not is_undone(each, read.received_at):
+            if is_later and not is_undone(each, read.started_at, read.received_at):
                 yield f"{slot}: has {number} at {read.started_at:.2f}, after the {each}"
                 break
     for slot, slot_writes in writes.items():
         loads = [w for w in slot_writes if w.kind == "load" and w.confirmed_at < math.inf]
         for first, second in combinations(loads, 2):
             end = max(first.confirmed_at, second.confirmed_at)
-            if not (is_undone(first, end) or is_undone(second, end)) and not any(
+            times = second.started_at, end
+            if not (is_undone(first, *times) or is_undone(second, *times)) and not any(
                 each.kind == "withdrawal"
                 and each.started_at < end
                 and first.started_at < each.confirmed_at
