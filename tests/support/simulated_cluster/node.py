@@ -241,13 +241,14 @@ class SimulatedNode(Process):
         operation.execute_on(store)
         self._check_errors(operation)
         current = store.get_summary(link)
-        covered = list_sensor_ranges(subtract_coverage(current.covered, previous.covered))
+        added = subtract_coverage(current.covered, previous.covered)
         lost = list_sensor_ranges(subtract_coverage(current.lost, previous.lost))
         blocks = None
         while blocks is None:
             # The read also opens the hour's older segments, whose injected damage it then detects.
             with suppress(DamagedDataError):
-                blocks = store.read_blocks(link, covered)
+                blocks = store.read_blocks(link, list_sensor_ranges(added))
+        assert not subtract_coverage(added, store.get_summary(link).covered), "the copy is damaged"
         records = [*blocks, *(LostRange(*each) for each in lost)]
         self._history.events.append(Sync(link, self.name, records))
 
