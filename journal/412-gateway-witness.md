@@ -16,7 +16,7 @@ They are one kind: an owner without a recovered majority decides again what an e
 - A tick has the witness's tag, of 8 bytes. An owner with the same records sends and requests nothing, so a failover carries no copy.
 - A reply has the branches that have changed since the gateway's tag. A restart of all 300 sensors costs each branch once, and not 20 kB per second.
 - The tag is a keyed hash of the records, the link and the incarnation. A gateway that could forge a `Branch` could remove a stream's time error. The same key makes the file of another cluster, key or incarnation harmless, which was [435](435-review-of-fault-tests.md)'s objection to a file.
-- Only an owner that knows all branches updates the witness. So an authentic one also shows that an address has had no device, and a new sensor is streamed at once.
+- Only an owner that knows all branches updates the witness. I took an authentic one to show also that an address has had no device, and streamed a new sensor at once. That was wrong, because the file can be old ([482](482-review-of-changed-fault-tests.md)), so a new sensor waits again.
 
 ## Options
 | Option | Why not |

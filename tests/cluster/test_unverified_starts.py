@@ -74,10 +74,14 @@ def test_gateway_shows_an_earlier_flash(cluster, is_disk_empty, has_gateway_rest
     assert plan_stream_starts(cluster) == expected_starts
 
 
+@pytest.mark.parametrize("has_old_witness", [False, True])
 @pytest.mark.parametrize("is_disk_empty", [False, True])
-def test_stream_waits_for_the_readings_of_an_earlier_flash(cluster, is_disk_empty):
+def test_stream_waits_for_the_readings_of_an_earlier_flash(cluster, is_disk_empty, has_old_witness):
+    old_files = {}
+    cluster.scheduler.call_later(39, lambda: old_files.update(cluster.site.witness_files))
     expected_starts = hide_first_flash(cluster, is_disk_empty=is_disk_empty)
-    cluster.site.witness_files.clear()
+    assert old_files[LINK].tag
+    cluster.site.witness_files = old_files if has_old_witness else {}
     restart_gateway(cluster)
     for _ in range(2):
         cluster.start_nodes("BC")
@@ -93,25 +97,12 @@ def test_stream_waits_for_the_readings_of_an_earlier_flash(cluster, is_disk_empt
     assert plan_stream_starts(cluster) == expected_starts and not has_wait(cluster)
 
 
-def test_new_sensor_is_streamed_without_a_recovered_majority(cluster):
-    cluster.site.fields[LINK].devices[0].reboot(START_SECOND + 80)
-    cluster.run_for(40)
-    cluster.kill_nodes("ABC")
-    restart_gateway(cluster)
-    cluster.start_nodes("BC")
-    cluster.run_for(160)
-    assert not cluster.get_owned_link().has_read_quorum
-    assert plan_stream_starts(cluster)[0] == START_SECOND and not has_wait(cluster)
-
-
-def test_new_sensor_of_a_new_gateway_is_streamed_once_a_majority_has_recovered(cluster):
+def test_new_sensor_is_streamed_once_a_majority_has_recovered(cluster):
     """The owner cannot tell this restart from a rollback that hides an earlier flash."""
     cluster.site.fields[LINK].devices[0].reboot(START_SECOND + 80)
     cluster.run_for(40)
     assert 0 not in cluster.get_owned_link().summary.series_starts
     cluster.kill_nodes("ABC")
-    cluster.site.witness_files.clear()
-    restart_gateway(cluster)
     cluster.start_nodes("BC")
     cluster.run_for(160)
     assert not cluster.get_owned_link().has_read_quorum

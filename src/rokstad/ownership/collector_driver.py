@@ -240,9 +240,9 @@ class CollectorDriver:
             return []
         return session.witness.find_missing_records(self._durable, len(self._config.sensors))
 
-    def _knows_all_branches(self, session: GatewaySession) -> bool:
-        was_complete = self._is_rate_table_complete or session.witness.is_authentic
-        return was_complete or self._reconciler.knows_first_branches
+    def _knows_all_branches(self) -> bool:
+        """An authentic witness does not show this, because the gateway's file can be old."""
+        return self._is_rate_table_complete or self._reconciler.knows_first_branches
 
     def _record_failure(self, failure: worker_messages.Failure) -> None:
         assert self._collector
@@ -289,8 +289,9 @@ class CollectorDriver:
             self._side_information.publish_blocks(self._context.link, result.records)
         self._writer.release_held_writes()
         # An epoch's summary is empty until its first merge.
-        is_complete = self._publisher.is_started and self._knows_all_branches(session)
-        update = session.witness.create_update(self._durable) if is_complete else None
+        has_witnessed = self._knows_all_branches() or session.witness.is_authentic
+        may_update = self._publisher.is_started and has_witnessed
+        update = session.witness.create_update(self._durable) if may_update else None
         session.send_reply(result.beacons, result.open_grants, update)
         if self._overwritten:
             self._declare_losses(collector)
@@ -307,7 +308,7 @@ class CollectorDriver:
         recorder, view = self._publisher.owned.branches, self._view
         is_overdue = self._clock.now - session.start_time >= _FIRST_BRANCH_TIMEOUT_SECONDS
         streams, self._proposed_streams = self._proposed_streams, []
-        recorder.knows_first_branches = self._knows_all_branches(session)
+        recorder.knows_first_branches = self._knows_all_branches()
         if not (recorder.knows_first_branches or is_overdue):
             self._proposed_streams = [
                 s for s in streams if not view.has_records(view.get_followed_id(s.address))

@@ -20,7 +20,7 @@ class WitnessTracker:
 
     def __init__(self, key: bytes) -> None:
         self._key, self._gateway_tag = key, b""
-        # Whether the gateway has had a witness, which shows every branch that the replicas lack.
+        # Whether the gateway has had a witness. A spare's or a restored disk's can be old.
         self.is_authentic = False
         # The gateway's authentic records, once it has sent them.
         self._inherited: tuple[Decision, ...] | None = None
