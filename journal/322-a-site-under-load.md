@@ -59,7 +59,7 @@ while all nodes sealed the hour.
 | Its largest memory, GiB | 1.7, 1.9, 2.0 | 2.2, 2.3, 2.5 | 2.4, 2.6, 2.7 | 2.6, 3.0, 3.1 | 2.7, 3.1, 3.1 | 2.7, 3.2, 3.2 | |
 | µs per reading in nodes, workers | 14.9, 17.2 | 12.8, 10.3 | 13.4, 7.1 | 15.5, 11.5 | 21.9, 7.3 | 16.3, 7.3 | 3.3 in all |
 
-The streams delivered all 1,188 million readings, and none wrong or misordered.
+All 1,188 million readings were streamed, stored and acknowledged, and none was wrong or misordered.
 
 ### A long outage and a second fault, near `d9e791c`, seed 52501
 The first site was lost for 914 s. A node of the second site lost power 37 s after the return, for 60 s. This build still had the races in etcd.
