@@ -35,6 +35,11 @@ side, once, at a load of 70 to 130. At that load a worker is also interrupted wi
 
 The one crossing of 6.4 s was not traced. [385](385-node-cpu.md) has such tails on air.
 
+The whole fleet at `a2bfc07f`, once, took **8.0 µs in workers, against 10.0** in [315](315-where-the-time-goes-after-compilation.md). But its nodes took 22.0 against
+18.4, so the total rose from 1.79 to 1.88 cores. A profile of a later commit, at a load of 105 instead of 10, had 23.7 µs in the nodes instead of the
+20.4 below. Drift, which had hardly changed, took 1.2 times as long, which is probably the machine. The paced garbage collections of `9843be5c` took
+1.24 µs, a fixed 300th of a core per node. Streams and their polls took 2.9 instead of 1.9 µs, and the data plane's rounds 5.1 instead of 4.9.
+
 ## What else was tried
 **Huge pages** for all anonymous memory, in half of a running fleet's nodes: 5% less in the nodes' processes, nothing in the workers, and 100 to
 120 MiB more for each process. So the cold cost is not that of page walks.

@@ -114,6 +114,9 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 353: [One backup for the cluster](353-cluster-backup.md)
 - 380: [One frame and one fsync for all links](380-batched-writes.md)
 - 381: [Compiling a block's path](381-compiled-blocks.md)
+- 382: [A sensor's state in structs](382-state-in-structs.md)
+- 383: [Why the saturated nodes were idle](383-idle-nodes.md)
+- 384: [One round per worker and second](384-one-round-per-second.md)
 - 385: [The CPU time of a node's own process](385-node-cpu.md)
 - 386: [Streams and short queries at a third of their cost](386-streams-and-queries.md)
 
