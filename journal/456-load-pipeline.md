@@ -44,18 +44,22 @@ Every value was read back and equal in each run. The nodes' CPU includes that co
 | `e5a0f43b` | Parquet, 11 | 32 cores, load 45 | 44 s | 91 s | 108 s, 111 s | 714, 420 |
 | `e5a0f43b` | 100 TOA5 files, 12 | 32 cores, load 100 | 52 s | 94 s | 124 s, 104 s | 780, 424 |
 | `e5a0f43b` | The same again, storing nothing | 32 cores, load 80 | 47 s | 101 s | 118 s, 96 s | 816, 445 |
+| `7769c44f` | Parquet, 21 | 32 cores, load 50 to 160 | 48 s | 108 s | 97 s, 111 s | 722, 427 |
+| `7769c44f` | 1,500 yearly TOA5 files, 22 | 32 cores, load 160 at the start | 104 s | 159 s | 167 s, 120 s | 455, 434 |
 
 In the runs of `e5a0f43b`, the oldest live reading was 69 and 70 s in the minute before the load, and 64 to 66 s during it.
-The link had started two minutes earlier.
+The link had started two minutes earlier. The last two runs had no warm-up, so their 72 and 78 s include the link's cold start, and have no baseline.
+No run had a quiet machine.
 
 The second commit overlaps the stages of parsing, and spreads batches over the nodes. Its sending thread still waited for replies half
-of the time, because all six batches went to one link. `5c2b03a8` lets the links take turns.
+of the time, because all six batches went to one link. `5c2b03a8` lets the links take turns. Its gain is not shown: storing took 55 and 59 s
+afterwards and 41 and 47 s before, under different loads of the machine.
 
 ## What stands in the way
 
 The command is one Python process, which uses under two cores: the rest waits for the interpreter's lock. It needs four times the
 limit's CPU, spread flatly over text cells, the temporary file (written once, read twice) and zstd. The next step is worker processes,
-each with its own files or sensors. It was not taken, because this runs once per site and is six times within its target.
+each with its own files or sensors. It was not taken, because this runs once per site and is five times within its target.
 
 ## One reading
 
