@@ -139,6 +139,31 @@ async def test_limit_on_inputs_of_two_links_raises_once_through_failovers():
     assert await node.evaluate_alarms() == [("c", "high", "cleared", 15)]
 
 
+async def test_corrected_value_of_a_formula_raises_although_a_later_row_lacks_an_input():
+    node, second = await create_node("c", '"level" + "weekly"', high=100), NOW - DAY
+    await node.enter_rows(("level", second, 10.0), ("weekly", second, 10.0))
+    await node.enter_rows(("weekly", NOW - 100, 10.0))
+    assert await node.evaluate_alarms() == []
+    await node.enter_rows(("level", second, 95.0), is_correction=True)
+    assert await node.evaluate_alarms() == [("c", "high", "raised", second)]
+
+
+@pytest.mark.parametrize("is_failover", [False, True])
+async def test_rows_of_a_formula_raise_when_their_last_input_is_entered(is_failover):
+    node = await create_node("c", '"level" + "weekly"', high=100)
+    seconds = [NOW - 3 * DAY, NOW - 2 * DAY, NOW - DAY]
+    for second in seconds:
+        await node.enter_rows(("weekly", second, 10.0))
+        assert await node.evaluate_alarms() == []
+    if is_failover:
+        node.begin_epoch()
+    await node.enter_rows(*zip(["level"] * 3, seconds, [10.0, 95.0, 10.0], strict=True))
+    assert await node.evaluate_alarms() == [
+        ("c", "high", "raised", seconds[1]),
+        ("c", "high", "cleared", seconds[2]),
+    ]
+
+
 async def test_computed_value_raises_if_the_limit_is_within_its_bound():
     node = await create_node("c", '10 * "p"', high=104)
     await node.collect_values("p", 0, [9, 10, 9, 8, 7])

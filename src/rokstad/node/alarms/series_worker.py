@@ -13,6 +13,7 @@ from rokstad.delivery.computed_stream import ComputedSeries
 from rokstad.delivery.serving.owned import ServedLinks
 from rokstad.errors import UnavailableError
 from rokstad.formulas.register import get_formula_index
+from rokstad.formulas.rows import NO_READING
 from rokstad.node.alarms.series_feed import InputFollower, SeriesFeed
 from rokstad.node.alarms.worker import LinkWorker, WorkerResources
 from rokstad.ownership.events import OwnedLink
@@ -156,7 +157,8 @@ class SeriesWorker(LinkWorker):
             address = series.sensor.address
             if not (evaluated := state.progress.evaluated.get(address)):
                 continue
-            is_revised |= ranges[0][0] < evaluated[-1][1] and ranges[-1][1] > evaluated[0][1]
+            end = max(evaluated[-1][1], series.position)
+            is_revised |= ranges[0][0] < end and ranges[-1][1] > evaluated[0][1]
             for alarm in exact_series.iterate_value_alarms(state, address):
                 if has_second(ranges, alarm.last_raise.second):
                     alarms[alarm.id], revised[address] = alarm, series.sensor
@@ -191,8 +193,8 @@ class SeriesWorker(LinkWorker):
                 starts[address] = max(end - sensor.interval_seconds, MIN_SECOND + 1)
         with suppress(UnavailableError):
             for run in await self.feed.read_runs(ranges):
-                if run.rows.seconds.size:
-                    starts[run.series.sensor.address] = int(run.rows.seconds[-1])
+                if (seconds := run.rows.seconds[run.rows.states != NO_READING]).size:
+                    starts[run.series.sensor.address] = int(seconds[-1])
         return starts
 
     async def _evaluate_runs(
@@ -213,6 +215,9 @@ class SeriesWorker(LinkWorker):
             return False
         for run in runs:
             rows = exact_series.select_alarm_rows(run, get_recent_start(run.series.sensor, now))
+            if run.series.sensor.address in self._empty_ranges:
+                # A row that lacks an input stays unevaluated, since that can be entered later.
+                rows = rows.select_rows(rows.states != NO_READING)
             if not rows.seconds.size:
                 continue
             for block, bounds in exact_series.convert_to_blocks(
