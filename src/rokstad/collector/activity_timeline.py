@@ -33,9 +33,11 @@ class ActivityTimeline:
         self._end = -(1 << 62)
         self._totals, self._counts = np.zeros(_LENGTH, np.float32), np.zeros(_LENGTH, np.float32)
 
-    @allocation_free_kernel
     def add_block(self, samples: IntArray, end: int) -> None:
-        """Add the `samples` before `end`. `block_level` is NaN if they are too old."""
+        """Add the `samples` before `end`. `block_level` is NaN if they are too old.
+
+        Only a kernel may call it.
+        """
         totals, counts = self._totals, self._counts
         for second in range(max(self._end, end - _LENGTH), end):
             totals[second & (_LENGTH - 1)] = counts[second & (_LENGTH - 1)] = 0.0
