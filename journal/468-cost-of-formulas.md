@@ -19,3 +19,8 @@ In the first pair, the median link's p99 age was 57.5 s without formulas and 57.
 I expected the arithmetic per sensor to matter most. Computing all blocks of one shape as one series took `compute_runs` from 5.0 to 3.3 µs per reading, but the share stayed, because ten nodes have more polls than five. In the second pair, about half of the added 0.29 cores was the alarms: a poll of each input's owner every 2 s, a step, and one evaluation per shape for a few blocks. The streams planned and sent each block twice, as a reading and as an input.
 
 So the alarms now poll every 5 s, unless a crossing or an entry ends the wait, and a stream that selects an input takes it from the same answer. That adds up to 3 s to an alarm that no gauge reports.
+
+## The full fleet
+One pair of 60,000 sensors on 20 nodes ran with those changes, at `f98259da` and seed 21. Other jobs took the machine to a load of 150, so both runs fell over 300 s behind, and **neither reached a steady state**. Setting the 31,000 formulas took 15 s. The run with formulas changed owners 100 times, against 21. While both caught up, they took 3.80 cores for 74,000 readings a second, and 2.34 for 62,000: **36% more per reading**. A twelfth of the nodes' added time was `find_waiting_series`, which each checkpoint repeats for every waiting input.
+
+**The CPU target is therefore not shown to be met.** Next: a pair on a quiet machine, a count of the waiting series that is kept up to date instead, and fewer batches per second in a backlog.
