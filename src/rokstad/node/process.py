@@ -37,7 +37,7 @@ _THREAD_COUNT = 16
 # A round's temporary objects exceed the default of 700. Full collections stay about as frequent.
 _GC_THRESHOLDS = (10_000, 2, 2)
 # A full collection is followed by a pause of this many times its CPU time, and at least this long.
-_GC_PAUSE_FACTOR, _MIN_GC_PAUSE_SECONDS = 300, 10.0
+_GC_PAUSE_FACTOR, _MIN_GC_PAUSE_SECONDS = 300, 120.0
 # A thread waits this long for the GIL after each system call or array operation, while another is
 # busy. At the default of 5 ms, a late node reads only a few links' blocks per second.
 _SWITCH_SECONDS = 0.0005
