@@ -37,6 +37,8 @@ On five real nodes, `benchmarks.entry_queries --instruments 167 --dams 1 --years
 | The dam's day, ms | 73 | **122** |
 | Its year, daily; all local months, s | 0.79; 4.8 | 0.40; 0.80 |
 
+After that run's restore, one sensor took 1.1 s again. An owner tried the checkpoint only after 64 further commits, so one that had failed to merge, probably for a part that was not restored yet, stayed unmerged. It now also takes one that its replica has written since. A test covers that, but the run was not repeated.
+
 ## Left
 - The checkpoint has a header per commit, and the owner indexes all of them again after every 64. That is the slowest write and the failover. Columns of ranks and ids would remove both.
 - A merged commit's runs are read from its page. Listing the loads of a rare sensor reads all pages: 6.4 s after 87,660 writes. The blocks know its commits.

@@ -107,6 +107,9 @@ async def test_full_disk_prevents_only_the_merge(store, monkeypatch):
     await write_seconds(node)
     assert await node.read_rows() == ROWS
     assert not (await get_index(node)).blocks
+    monkeypatch.setattr(derived_files, "require_free_space", lambda *arguments: None)
+    assert CheckpointUpdater(store).merge_batch(LINK)
+    assert (await get_index(node)).blocks and await node.read_rows() == ROWS
 
 
 async def test_checkpoint_with_commits_that_the_store_lacks_is_not_used(store):

@@ -180,6 +180,7 @@ def _merge_batch(
     batch.write_blocks()
     content = msgspec.msgpack.encode(checkpoint)
     store.log.part_files.derived.write_file(link, _CHECKPOINT_NAME, content)
+    store.log.part_files.derived.merged_counts[link] = len(checkpoint.commits)
     return True
 
 

@@ -18,6 +18,8 @@ class DerivedFiles:
         self._get_directory = get_directory
         self._contents: dict[str, dict[str, bytes]] = defaultdict(dict)
         self._locks: dict[str, threading.Lock] = {}
+        # By link: the number of commits in the checkpoint that this process has last written.
+        self.merged_counts: dict[str, int] = {}
 
     def get_lock(self, link: str) -> threading.Lock:
         return self._locks.setdefault(link, threading.Lock())

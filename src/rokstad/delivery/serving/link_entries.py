@@ -25,8 +25,8 @@ class LinkEntries:
         self._durable_pages: list[ChunkHeader] = []
         # By the key of a page: the number of its commits that are indexed.
         self._indexed_counts: dict[str, int] = {}
-        # The revision at which the index last took the checkpoint.
-        self._checkpoint_revision = 0
+        # The revision and the replica's merged count when the index last tried the checkpoint.
+        self._checkpoint_revision = self._tried_merged_count = 0
         # The number of the link's commits. It needs no index.
         self.revision = 0
         self._update: asyncio.Task[None] | None = None
@@ -51,7 +51,7 @@ class LinkEntries:
     async def get_index(self) -> EntryIndex:
         """Return an index with the commits so far, or raise UnavailableError."""
         revision = self.revision
-        while self._index.revision < revision or self._index.is_damaged:
+        while self._index.revision < revision or self._index.is_damaged or self._is_unmerged():
             if self._update is None or self._update.done():
                 # A cancelled caller must not interrupt it, since its thread would continue.
                 self._update = asyncio.create_task(
@@ -115,6 +115,14 @@ class LinkEntries:
             } | found
         return {key: entry for key, (_, entry) in found.items() if entry}
 
+    def _get_merged_count(self) -> int:
+        return self._store.log.part_files.derived.merged_counts.get(self._link, 0)
+
+    def _is_unmerged(self) -> bool:
+        """Return whether the replica has merged what the index could not, as after a restore."""
+        known_count = max(self._index.merged_indices.size, self._tried_merged_count)
+        return self._get_merged_count() >= known_count + 2 * checkpoints.MERGE_COMMIT_COUNT
+
     def _index_pages(self, pages: list[ChunkHeader]) -> None:
         counts, indexed_counts = checkpoints.count_page_commits(pages), self._indexed_counts
         read_page = partial(checkpoints.read_page, self._store, self._link)
@@ -122,7 +130,9 @@ class LinkEntries:
         if is_damaged := self._index.is_damaged:
             checkpoints.delete_checkpoint(self._store, self._link)
         # By then the replica has usually merged the older half in the background.
-        if is_damaged or revision >= self._checkpoint_revision + 2 * checkpoints.MERGE_COMMIT_COUNT:
+        is_due = revision >= self._checkpoint_revision + 2 * checkpoints.MERGE_COMMIT_COUNT
+        if is_damaged or is_due or self._is_unmerged():
+            self._tried_merged_count = self._get_merged_count()
             checkpoint = checkpoints.update_checkpoint(self._store, self._link, counts)
             if is_damaged or len(checkpoint.commits) > self._index.merged_indices.size:
                 indexed_counts = checkpoint.commit_counts
