@@ -29,8 +29,6 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 313: [Where the time goes, after digests, batches and rounds](313-where-the-time-goes.md)
 - 314: [600,000 sensors on separate machines](314-separate-machines.md)
 - 315: [Where the time goes, after compiled blocks and device streams](315-where-the-time-goes-after-compilation.md)
-- 322: [Losing and regaining a site at 600,000 sensors](322-a-site-under-load.md)
-- 323: [Late links catch up one after another](323-late-links-in-turn.md)
 
 ## Coding and prediction
 
@@ -86,6 +84,9 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 310: [The stored block's key](310-stored-block-key.md)
 - 410: [Seals, excluded readings and revisions](410-sealed-register.md)
 - 411: [Branches: one stored key for a line of streams](411-branches.md)
+- 412: [The gateway as a witness of seals and branches](412-gateway-witness.md)
+- 413: [The downtime of an included device](413-downtime-of-an-included-device.md)
+- 414: [Several jumps of a clock, and clones](414-jumps-and-clones.md)
 - 420: [Device streams on the radio](420-device-streams.md)
 - 421: [Acknowledgements with a watermark](421-admission-watermark.md)
 - 423: [Bounding the time of a sample](423-uncertain-time.md)
@@ -133,6 +134,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 230: [What a token limited to one dam could see](230-limited-tokens.md)
 - 320: [Placement that knows the sites](320-zones.md)
 - 321: [Replica sets that overlap](321-overlapping-replica-sets.md)
+- 322: [Losing and regaining a site at 600,000 sensors](322-a-site-under-load.md)
+- 323: [Late links catch up one after another](323-late-links-in-turn.md)
 
 ## Storage, backup and restore
 
@@ -191,10 +194,23 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 137: [Planning by simulation](137-planning.md)
 - 224: [The room on a planned link](224-room-in-a-plan.md)
 - 400: [Import maps columns, and refuses what is ambiguous](400-import-column-mapping.md)
+
+## Loaded, manual and computed readings
+
+- 450: [Entries are chunks](450-entries-as-chunks.md)
+- 451: [Reading entries](451-reading-entries.md)
+- 452: [Entries that a device or a later load overlaps](452-hidden-entries.md)
+- 453: [Merging entries](453-merging-entries.md)
 - 455: [Parsing recordings in chunks](455-parsing-in-chunks.md)
 - 456: [The load command, and where its time goes](456-load-pipeline.md)
+- 460: [Formulas are in the inventory](460-formulas-in-the-inventory.md)
+- 461: [Aggregates of computed sensors](461-computed-aggregates.md)
+- 465: [A poll costs what has changed](465-polls-follow-changes.md)
+- 466: [Streams of entered and computed sensors](466-streams-of-entries-and-formulas.md)
+- 467: [Alarms of entered and computed sensors](467-alarms-of-entries-and-formulas.md)
+- 468: [What 31,000 computed sensors cost](468-cost-of-formulas.md)
 
-## Tests, layout and builds
+## Tests, layout, builds and upgrades
 
 - 022: [The seeded cluster simulation](022-cluster-simulation.md)
 - 090: [The black-box fault check](090-fault-check.md)
@@ -207,5 +223,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 312: [Splitting the server](312-package-layout.md)
 - 430: [An independent check of incarnations, the register, the outbox and the edge](430-independent-check-of-incarnations.md)
 - 431: [An independent check of device streams, time, `/extremes` and the cluster backup](431-independent-check-of-devices-time-and-extremes.md)
+- 432: [The last site, with real devices](432-last-site.md)
+- 433: [The 77 cases of release 0.2.0, and what identity and time have left](433-reproduction-scripts.md)
 - 435: [Review of the changes to fault tests since `5d861fb`](435-review-of-fault-tests.md)
 - 436: [Review of the changes to fault tests since `3463b32`](436-review-of-changed-fault-tests.md)
