@@ -17,6 +17,7 @@ from unittest.mock import patch
 
 import pytest
 
+from rokstad.admin.recovery import plan_recovery
 from rokstad.client import Client
 from rokstad.client.settings import load_client_settings
 from rokstad.devices import file_flash
@@ -218,6 +219,7 @@ def test_devices_supply_the_last_site_and_refuse_the_others(cluster, consumer, t
     paused = {name: cluster.processes.pop(name) for name in LOST_SITES}
     try:
         cluster.start_nodes(*LAST_SITE)
+        cluster.wait_until(lambda: len(plan_recovery(directory).copies) == len(LAST_SITE))
         wait_until(lambda: site.get_link().get("spool_readings", 0) > 2 * SMALL_CAPACITY)
         plan = run_command("cluster", "recover", directory, expected_status=2)
         assert "Acknowledged readings may be missing on 2 link(s)" in plan.stdout
