@@ -24,6 +24,7 @@ from rokstad.devices import file_flash
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
 from rokstad.sensor.flash import create_memory_flash
+from rokstad.storage.private_files import write_private_file
 from rokstad.storage.store import Store
 from rokstad.storage.summary import get_newest_second
 from tests.support.cluster import run_command, start_cluster, wait_until
@@ -217,6 +218,9 @@ def test_devices_supply_the_last_site_and_refuse_the_others(cluster, consumer, t
     cluster.signal_nodes(signal.SIGSTOP, *LOST_SITES)
     outage_start = time.time()
     paused = {name: cluster.processes.pop(name) for name in LOST_SITES}
+    # The recovery deletes these from `directory`, but could not from the other sites' machines.
+    identity_paths = [directory / name / "identity.pem" for name in LOST_SITES]
+    identities = {path: path.read_bytes() for path in identity_paths}
     try:
         cluster.start_nodes(*LAST_SITE)
         cluster.wait_until(lambda: len(plan_recovery(directory).copies) == len(LAST_SITE))
@@ -251,6 +255,8 @@ def test_devices_supply_the_last_site_and_refuse_the_others(cluster, consumer, t
             process.wait()
     finally:
         cluster.processes |= paused
+    for path, content in identities.items():
+        write_private_file(path, content)
     cluster.signal_nodes(signal.SIGCONT, *LOST_SITES)
     start_relays()
     with Client(settings.urls[1:3], settings.token, old_ca_file) as client:
