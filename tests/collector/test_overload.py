@@ -31,6 +31,7 @@ def create_bursts(seed):
         (60, 160, {"loss": 0.55}, [1, 2, 3]),
         (100, 80, BURSTS, [1]),
         (100, 80, BURSTS, [1, 2, 3]),
+        (100, 80, {"loss": 0.15, "burst_seconds": 10}, [1, 2, 3]),
         (80, 130, {"packet_overhead_bytes": 22}, [1]),
     ],
     ids=str,
