@@ -227,3 +227,4 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 433: [The 77 cases of release 0.2.0, and what identity and time have left](433-reproduction-scripts.md)
 - 435: [Review of the changes to fault tests since `5d861fb`](435-review-of-fault-tests.md)
 - 436: [Review of the changes to fault tests since `3463b32`](436-review-of-changed-fault-tests.md)
+- 470: [One cluster version, raised by a command](470-cluster-version.md)

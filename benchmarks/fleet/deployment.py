@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 
@@ -31,6 +32,8 @@ class Deployment:
     workload: Workload
     cluster: ProcessCluster
     client: Client
+    # The `src` directory of the release with which the nodes began, if that is another one.
+    old_source: Path | None = None
 
     def start_command(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
         """Start `rokstad NAME ...`, which logs to NAME.log."""
@@ -95,8 +98,17 @@ def create_parser(description: str, **defaults: int) -> argparse.ArgumentParser:
     parser.add_argument("--warm-up", type=int, default=420, help="seconds reported separately")
     parser.add_argument("--directory", type=Path, help="a new directory that keeps all files")
     parser.add_argument("--base-port", type=int, help="first port of the nodes, or else a free one")
+    parser.add_argument(
+        "--old-source", type=Path, help="`src` of the release that creates and starts the cluster"
+    )
     parser.set_defaults(**defaults)
     return parser
+
+
+def use_release(source_directory: Path | None) -> contextlib.AbstractContextManager[object]:
+    """Make the processes that start within the block run that release, or if None this one."""
+    variables = {"PYTHONPATH": str(source_directory.resolve())} if source_directory else {}
+    return mock.patch.dict(os.environ, variables)
 
 
 def _start_nodes(cluster: ProcessCluster, cores_per_node: int | None) -> None:
@@ -123,14 +135,15 @@ def start_deployment(
         cluster = stack.enter_context(ProcessCluster(external_cluster or directory / "cluster"))
         if external_cluster is None:
             zones = (f"zone-{index % options.zones}" for index in range(options.nodes))
-            run_command(
-                *("cluster", "init", cluster.directory, f"--nodes={options.nodes}"),
-                f"--zones={','.join(zones)}",
-                f"--sensors={workload.directory / 'initial.csv'}",
-                f"--base-port={options.base_port or reserve_base_port(2 * options.nodes + 1)}",
-            )
-            _start_nodes(cluster, options.cores_per_node)
+            with use_release(options.old_source):
+                run_command(
+                    *("cluster", "init", cluster.directory, f"--nodes={options.nodes}"),
+                    f"--zones={','.join(zones)}",
+                    f"--sensors={workload.directory / 'initial.csv'}",
+                    f"--base-port={options.base_port or reserve_base_port(2 * options.nodes + 1)}",
+                )
+                _start_nodes(cluster, options.cores_per_node)
         client = stack.enter_context(Client.from_directory(cluster.directory))
-        deployment = Deployment(directory, workload, cluster, client)
+        deployment = Deployment(directory, workload, cluster, client, options.old_source)
         deployment.wait_until_recovered()
         yield deployment

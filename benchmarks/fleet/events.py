@@ -7,7 +7,7 @@ import subprocess
 import time
 from collections.abc import Callable
 
-from benchmarks.fleet.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment
+from benchmarks.fleet.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment, use_release
 from benchmarks.fleet.sensor_changes import INSTALLATION_ID
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.formats.inventory_file import write_inventory
@@ -182,11 +182,26 @@ def replace_node(deployment: Deployment) -> set[str]:
 
 def restart_nodes_in_turn(deployment: Deployment) -> set[str]:
     names = set(deployment.cluster.processes)
-    for name in sorted(names):
+    _restart_nodes(deployment, sorted(names))
+    return names
+
+
+def roll_upgrade(deployment: Deployment) -> set[str]:
+    """Upgrade half of the nodes from `--old-source`, go back, then upgrade all and finalize."""
+    names = sorted(deployment.cluster.processes)
+    _restart_nodes(deployment, names[: len(names) // 2])
+    with use_release(deployment.old_source):
+        _restart_nodes(deployment, names[: len(names) // 2])
+    _restart_nodes(deployment, names)
+    print(run_command("cluster", "finalize-upgrade", deployment.cluster.directory).stdout, end="")
+    return set(names)
+
+
+def _restart_nodes(deployment: Deployment, names: list[str]) -> None:
+    for name in names:
         deployment.cluster.stop_nodes(name)
         deployment.cluster.start_nodes(name)
         deployment.wait_until_recovered()
-    return names
 
 
 EVENTS: dict[str, Callable[[Deployment], set[str]]] = {
@@ -207,6 +222,7 @@ EVENTS: dict[str, Callable[[Deployment], set[str]]] = {
     "change-sensors": change_sensors,
     "replace": replace_node,
     "rolling-restart": restart_nodes_in_turn,
+    "rolling-upgrade": roll_upgrade,
 }
 # After these, the field is paused until an audit, so that no retransmission can hide a loss.
 FIELD_PAUSING_EVENTS = {"crash-minority", "external-crash"}

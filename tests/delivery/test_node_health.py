@@ -2,6 +2,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from rokstad.configuration.versions import Program
 from rokstad.delivery.health import NodeHealth, add_health
 from rokstad.delivery.overview import build_cluster_view
 from rokstad.node.alarms.worker import LinkWorker
@@ -9,8 +10,8 @@ from rokstad.node.health import HealthReporter
 from tests.support.configurations import build_configuration
 
 CONFIGURATION = build_configuration(3, link_count=1)
-HEALTHY = NodeHealth("1.0", "3.5")
-UNWRITABLE = NodeHealth("1.0", "3.5", {"disk_writes": "cannot write"})
+HEALTHY = NodeHealth(Program("1.0", 1, 1, "host"), "3.5")
+UNWRITABLE = NodeHealth(Program("1.0", 1, 1, "host"), "3.5", {"disk_writes": "cannot write"})
 
 
 @pytest.mark.parametrize(
@@ -20,7 +21,7 @@ UNWRITABLE = NodeHealth("1.0", "3.5", {"disk_writes": "cannot write"})
         ([HEALTHY, HEALTHY, UNWRITABLE], True, "node-02 cannot write."),
         ([HEALTHY, UNWRITABLE], False, "1 link(s) have no majority of replicas that can write."),
         (
-            [HEALTHY, NodeHealth("1.1", "3.5"), HEALTHY],
+            [HEALTHY, NodeHealth(Program("1.1", 1, 1, "host"), "3.5"), HEALTHY],
             True,
             "The nodes have different versions of Rokstad: "
             "1.0 on node-00, node-02; 1.1 on node-01.",

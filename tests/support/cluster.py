@@ -55,11 +55,13 @@ def wait_until(get_result: Callable[[], _Result], timeout_seconds: float = 120) 
         time.sleep(0.25)
 
 
-def run_command(*arguments: object, expected_status: int = 0) -> subprocess.CompletedProcess[str]:
-    """Run `rokstad` and check its exit status."""
+def run_command(
+    *arguments: object, expected_status: int | None = 0
+) -> subprocess.CompletedProcess[str]:
+    """Run `rokstad` and check its exit status, unless `expected_status` is None."""
     command = [*ROKSTAD, *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=300)
-    assert result.returncode == expected_status, result.stdout + result.stderr
+    assert expected_status in (None, result.returncode), result.stdout + result.stderr
     return result
 
 

@@ -11,6 +11,7 @@ from rokstad.configuration.model import Configuration
 from rokstad.configuration.node_changes import MAX_NODES, add_nodes, validate_replica_count
 from rokstad.configuration.placement import choose_etcd_nodes
 from rokstad.configuration.sensor_changes import add_sensors
+from rokstad.configuration.versions import get_program
 from rokstad.configuration.zones import choose_member_count
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
@@ -45,7 +46,11 @@ def create_cluster(
         )
     all_hosts = list_hosts(node_count, hosts)
     configuration = Configuration(
-        cluster_id=secrets.token_hex(8), nodes={}, replica_count=1, max_age=max_age
+        cluster_id=secrets.token_hex(8),
+        cluster_version=get_program().max_version,
+        nodes={},
+        replica_count=1,
+        max_age=max_age,
     )
     nodes = plan_nodes(configuration, all_hosts, zones, base_port)
     default_count = choose_member_count(nodes)

@@ -15,6 +15,7 @@ from rokstad.cli import (
     cluster_settings,
     edge,
     recovery,
+    upgrade,
 )
 from rokstad.cli.cluster_options import (
     DEFAULT_BASE_PORT,
@@ -104,6 +105,7 @@ cluster_app.command("drain-node")(cluster_nodes.drain_node)
 cluster_app.command("remove-node")(cluster_nodes.remove_node)
 cluster_app.command("remove-zone")(cluster_nodes.remove_zone)
 cluster_app.command("replace-node")(cluster_nodes.replace_node)
+cluster_app.command("finalize-upgrade")(upgrade.finalize_upgrade)
 cluster_app.command("backup")(cluster_backup.back_up_cluster)
 cluster_app.command("verify-backup")(cluster_backup.verify_backup)
 cluster_app.command("restore")(cluster_backup.restore_cluster)

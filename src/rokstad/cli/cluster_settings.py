@@ -25,7 +25,7 @@ def show_configuration(directory: DirectoryArgument) -> None:
     placements = configuration.placements.values()
     link_counts = Counter(node for replicas in placements for node in replicas.nodes)
     fields = ("generation", "max_age", "replica_count", "retention_days", "rebuild_after_seconds")
-    summary = {field: getattr(configuration, field) for field in fields} | {
+    summary = {field: getattr(configuration, field) for field in (*fields, "cluster_version")} | {
         "nodes": [
             asdict(node) | {"link_count": link_counts[name]}
             for name, node in configuration.nodes.items()

@@ -9,6 +9,7 @@ import typer
 
 from rokstad.cli.options import ClusterOption, JsonOption
 from rokstad.cli.output import format_cell, print_json, print_table
+from rokstad.cli.upgrade import print_progress
 from rokstad.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -34,6 +35,8 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
             print_section(view)
             typer.echo()
         _print_summary(view)
+        if view.upgrade:
+            print_progress(view.upgrade)
         _print_weak_sensors(view)
     _check_authority(cluster)
     raise typer.Exit(0 if view.is_healthy else 1)

@@ -173,6 +173,8 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     """One generation of the settings that all nodes share."""
 
     cluster_id: str
+    # See `versions`.
+    cluster_version: int = 1
     generation: int = 1
     updated_at_ns: int = 0
     # The `generation_hash` of the parent, and then those of the latest other ancestors.

@@ -11,9 +11,10 @@ from rokstad.configuration.model import Configuration, RequestOutcome
 from rokstad.configuration.node_commands import NodeCommand
 from rokstad.configuration.sensor_commands import SensorCommand
 from rokstad.configuration.token_commands import TokenCommand
+from rokstad.configuration.versions import FinalizeUpgrade
 from rokstad.errors import UnavailableError
 
-AnyCommand = NodeCommand | SensorCommand | TokenCommand | EdgeCommand
+AnyCommand = NodeCommand | SensorCommand | TokenCommand | EdgeCommand | FinalizeUpgrade
 
 # A sender repeats a request for seconds, in which far fewer requests are committed.
 MAX_OUTCOME_COUNT = 1024

@@ -7,6 +7,7 @@ import msgspec
 
 from rokstad.configuration.model import Configuration
 from rokstad.configuration.revocations import describe_revocation
+from rokstad.configuration.versions import Program
 from rokstad.configuration.zones import (
     describe_layout_risks,
     describe_lost_zones,
@@ -14,6 +15,7 @@ from rokstad.configuration.zones import (
 )
 from rokstad.context.components import Component
 from rokstad.delivery.edge_views import add_edges
+from rokstad.delivery.upgrade_views import add_upgrade
 from rokstad.delivery.views import ClusterView
 from rokstad.ownership.edge_messages import SpoolStatus
 
@@ -33,7 +35,7 @@ _MACHINE_COMPONENTS: set[Component] = {
 class NodeHealth(msgspec.Struct, frozen=True):
     """A node's own assessment. Each problem is a sentence whose subject is omitted."""
 
-    version: str
+    program: Program
     # The major and minor version of the program that the node runs, or would run as a member.
     etcd_version: str
     problems: dict[Component, str] = {}
@@ -41,6 +43,8 @@ class NodeHealth(msgspec.Struct, frozen=True):
     is_joining: bool = False
     # By owned link, the recent report of its edge collector.
     spools: dict[str, SpoolStatus] = {}
+    # The kind and program of the gateways and edges that are connected to it.
+    peers: set[tuple[str, Program]] = set()
 
 
 def add_health(
@@ -58,7 +62,7 @@ def add_health(
     """
     for node in view.nodes:
         if report := reports.get(node.name):
-            node.version, node.etcd_version = report.version, report.etcd_version
+            node.version, node.etcd_version = report.program.release, report.etcd_version
             for component, text in report.problems.items():
                 if not is_limited or component in _MACHINE_COMPONENTS:
                     node.failing_components.append(component)
@@ -80,12 +84,15 @@ def add_health(
         )
     spools = {link: each for report in reports.values() for link, each in report.spools.items()}
     add_edges(view, configuration, spools)
+    programs = {name: report.program for name, report in reports.items()}
+    if not is_limited:
+        add_upgrade(view, configuration, programs, {p for e in reports.values() for p in e.peers})
     reachable = [node.name for node in view.nodes if node.is_reachable]
     view.problems += [
         *describe_lost_zones(configuration, reachable),
         *describe_layout_risks(configuration),
         *(() if is_limited else describe_placement_risks(configuration)),
-        *_compare_versions("Rokstad", {name: each.version for name, each in reports.items()}),
+        *_compare_versions("Rokstad", {name: each.release for name, each in programs.items()}),
         *_compare_versions("etcd", {name: each.etcd_version for name, each in reports.items()}),
         *(
             describe_revocation(each.credential_type, each.name, each.unconfirmed_nodes)

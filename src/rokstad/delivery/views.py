@@ -210,11 +210,35 @@ class EdgeView:
 
 
 @dataclass(slots=True)
+class ProcessView:
+    """A node, or the gateways or edge collectors of one release on the host `name`."""
+
+    kind: str
+    name: str
+    release: str
+    max_version: int
+
+
+@dataclass(slots=True)
+class UpgradeView:
+    """`target_version` is the highest cluster version that a node supports.
+
+    `unreachable` describes the nodes, gateways and edges that `processes` may lack.
+    """
+
+    cluster_version: int
+    target_version: int
+    processes: list[ProcessView]
+    unreachable: list[str]
+
+
+@dataclass(slots=True)
 class ClusterView:
     """Body of /cluster.
 
     `is_healthy`: every link has an owner and a majority of replicas that can write. `problems` has
     a sentence for each fault that needs an operator, also while the cluster tolerates it.
+    `upgrade` is null for a token that is limited to some dams.
     """
 
     answered_by: str
@@ -225,6 +249,7 @@ class ClusterView:
     links: list[LinkView]
     problems: list[str] = field(default_factory=list)
     edges: list[EdgeView] = field(default_factory=list)
+    upgrade: UpgradeView | None = None
 
 
 @dataclass(slots=True)

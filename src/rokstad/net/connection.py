@@ -10,6 +10,7 @@ import msgspec
 import structlog
 
 from rokstad.configuration.model import Incarnation
+from rokstad.configuration.versions import Program, get_program
 from rokstad.errors import DECODE_ERRORS
 
 MAX_PAYLOAD_BYTES = 64 << 20
@@ -49,10 +50,16 @@ class Frame(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Hello(msgspec.Struct, frozen=True, array_like=True):
-    """The incarnation of a process. It is confirmed if a majority of its nodes has had it."""
+    """The incarnation of a process. It is confirmed if a majority of its nodes has had it.
+
+    Every release must decode this and `Frame`, so they can only gain optional fields at the end.
+    """
 
     incarnation: Incarnation = Incarnation()
     is_confirmed: bool = False
+    # That of a node's configuration, and 0 for other processes.
+    cluster_version: int = 0
+    program: Program = msgspec.field(default_factory=get_program)
 
 
 _encoder = msgspec.msgpack.Encoder()
@@ -72,6 +79,8 @@ class Connection(asyncio.Protocol):
     ) -> None:
         self.peer = peer
         self.peer_hello: Hello | None = None
+        # Why the two programs cannot communicate: a sentence about the peer, without subject.
+        self.version_mismatch = ""
         self.is_closed = False
         # The number of the peer's requests whose handlers are running.
         self.request_count = 0

@@ -23,6 +23,7 @@ import msgspec
 import structlog
 
 from rokstad.configuration.model import NodeInfo
+from rokstad.configuration.versions import negotiate_version
 from rokstad.errors import DECODE_ERRORS, InvalidInputError, RokstadError, UnavailableError
 from rokstad.net.connection import MAX_PAYLOAD_BYTES, Connection, Frame, FrameKind, Hello
 from rokstad.net.credentials import Credentials
@@ -33,7 +34,7 @@ RequestHandler = Callable[[str, bytes], Awaitable[bytes]]
 
 # A node is authenticated as "<node name>.<this domain>", whatever its address.
 NODE_DOMAIN = "node.rokstad.internal"
-# The version of the wire format, negotiated by ALPN.
+# The version of `Frame` and `Hello`, negotiated by ALPN. `Hello` negotiates all other formats.
 _PROTOCOL = "rokstad/5"
 # A server selects only its own version. A client offers all, to learn that of a mismatched node.
 _OFFERED_PROTOCOLS = [f"rokstad/{version}" for version in range(1, 33)]
@@ -142,11 +143,12 @@ class Transport:
         self._nodes = nodes
 
     def set_hello(self, hello: Hello) -> None:
-        """Change the incarnation of this process, and tell the connected peers."""
+        """Change the incarnation or the cluster version, and tell the connected peers."""
         if hello != self.hello:
             self.hello = hello
             for connection in list(self._connections):
                 self._send_hello(connection)
+                self._check_version(connection)
 
     def list_peer_hellos(self) -> dict[str, Hello]:
         """Return the latest `Hello` of each connected peer."""
@@ -342,7 +344,33 @@ class Transport:
         except DECODE_ERRORS:
             connection.close()
         else:
+            self._check_version(connection)
             self.on_hello(connection.peer, connection.peer_hello)
+
+    def _check_version(self, connection: Connection) -> None:
+        if (hello := connection.peer_hello) is None:
+            return
+        text, sides = "", [(each.program, each.cluster_version) for each in (self.hello, hello)]
+        if negotiate_version(*sides) is None:
+            text = f"runs an incompatible release, {hello.program.describe_range()}"
+            if cluster_version := max(hello.cluster_version, self.hello.cluster_version):
+                text += f", at cluster version {cluster_version}"
+            text += f"; {self.name} runs {self.hello.program.describe_range()}"
+        if text and text != connection.version_mismatch:
+            _logger.error("incompatible_release", peer=connection.peer, reason=text)
+        connection.version_mismatch = text
+        if not text:
+            self.version_mismatches.pop(connection.peer, None)
+        elif connection.peer in self._nodes:
+            self.version_mismatches[connection.peer] = text
+
+    def _refuse_other_version(self, connection: Connection, frame: Frame) -> bool:
+        """Return whether `frame` is a message or a request from an incompatible release."""
+        if connection.version_mismatch and frame.kind is FrameKind.REQUEST:
+            reason = f"{connection.peer} {connection.version_mismatch}".encode()
+            connection.send_frame(Frame(FrameKind.UNAVAILABLE, "", frame.request_id, reason))
+            return True
+        return bool(connection.version_mismatch) and frame.kind is FrameKind.MESSAGE
 
     def _refuse_other_incarnation(self, connection: Connection, frame: Frame) -> bool:
         """Return whether `frame` is a message or a request that this incarnation must not get."""
@@ -360,6 +388,8 @@ class Transport:
         return True
 
     def _handle_frame(self, connection: Connection, frame: Frame) -> None:
+        if self._refuse_other_version(connection, frame):
+            return
         if self._refuse_other_incarnation(connection, frame):
             return
         if frame.kind is FrameKind.HELLO:

@@ -2,13 +2,13 @@
 
 import shutil
 from collections.abc import Callable
-from importlib.metadata import version
 
 from rokstad.configuration.model import Freshness
 from rokstad.context.components import Component
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.health import NodeHealth
 from rokstad.delivery.serving.calls import NODE_HEALTH
+from rokstad.net.transport import PeerKind, get_peer_kind
 from rokstad.node.alarms.service import AlarmService
 from rokstad.node.etcd.binary import find_etcd
 from rokstad.notifications.mqtt.service import MqttService
@@ -33,7 +33,6 @@ class HealthReporter:
         self._data_plane = data_plane
         self._alarms = alarms
         # Read once, because an upgrade replaces the files before the process restarts.
-        self._version = version("rokstad")
         self._etcd_version = ".".join(map(str, find_etcd().version))
         self._checks: dict[Component, Callable[[], str | None]] = {
             "disk_space": self._check_disk_space,
@@ -54,9 +53,14 @@ class HealthReporter:
             self._context.configuration_freshness is not Freshness.RECOVERED
             or self._context.is_etcd_member_joining()
         )
-        return NodeHealth(
-            self._version, self._etcd_version, problems, is_joining, self._collect_spools()
-        )
+        transport = self._context.transport
+        peers = {
+            (kind.value, hello.program)
+            for peer, hello in transport.list_peer_hellos().items()
+            if (kind := get_peer_kind(peer)) in (PeerKind.GATEWAY, PeerKind.EDGE)
+        }
+        program, spools = transport.hello.program, self._collect_spools()
+        return NodeHealth(program, self._etcd_version, problems, is_joining, spools, peers)
 
     async def _answer_request(self, _request: None) -> NodeHealth:
         return self.create_report()

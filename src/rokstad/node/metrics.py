@@ -185,7 +185,7 @@ def _collect_node(
 
 
 def _collect_health(health: NodeHealth) -> Iterator[Metric]:
-    versions = [([health.version, health.etcd_version], 1)]
+    versions = [([health.program.release, health.etcd_version], 1)]
     yield _create_family("node_info", "The versions in use.", ["version", "etcd_version"], versions)
     problems = (([component], component in health.problems) for component in get_args(Component))
     yield _create_family("node_problem", "1 if `status` reports it.", ["component"], problems)

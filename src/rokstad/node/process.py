@@ -18,6 +18,7 @@ from rokstad.delivery.serving.service import DeliveryService
 from rokstad.entries.owner import EntryHandlers
 from rokstad.net.transport import NodeRemovedError
 from rokstad.node.backup_service import BackupService
+from rokstad.node.control.configuration_store import READ_ERRORS, NodeConfigurationStore
 from rokstad.node.control.plane import ControlPlane
 from rokstad.node.etcd.binary import find_etcd
 from rokstad.node.installations import abandon_backlogs
@@ -109,6 +110,9 @@ async def _run_services(settings: NodeSettings, launcher: WorkerLauncher) -> Non
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_THREAD_COUNT))
     # Any node can be given an etcd member later, so each must have the program.
     find_etcd()
+    # This refuses the disk of a later cluster version before the store is opened.
+    with contextlib.suppress(*READ_ERRORS):
+        NodeConfigurationStore(settings).read_configuration()
     with contextlib.closing(Store(settings.data_directory / STORE_DIRECTORY)) as store:
         save_missing_identities(store, settings)
         try:

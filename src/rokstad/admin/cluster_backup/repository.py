@@ -15,8 +15,9 @@ from typing import TypeVar
 import msgspec
 
 from rokstad.admin.cluster_backup.object_store import ObjectStore
-from rokstad.configuration.encoding import compute_digest, decode_compressed
+from rokstad.configuration.encoding import compute_digest
 from rokstad.configuration.model import Configuration
+from rokstad.configuration.versions import decode_configuration
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.protocol.records import LogChunk, Record
@@ -104,7 +105,7 @@ class Snapshot(msgspec.Struct, frozen=True):
     problems: list[str]
 
     def decode_configuration(self) -> Configuration:
-        return decode_compressed(self.configuration, Configuration)
+        return decode_configuration("the cluster of this backup", self.configuration)
 
 
 def is_whole_period(segment: Segment) -> bool:

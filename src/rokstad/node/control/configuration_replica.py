@@ -171,7 +171,10 @@ class ConfigurationReplica:
         removed_nodes = copy.configuration.removed_nodes - {copy.name}
         transport.removed_nodes = () if is_rejoining else removed_nodes
         is_confirmed = copy.freshness >= Freshness.CURRENT
-        transport.set_hello(Hello(copy.configuration.incarnation, is_confirmed))
+        configuration = copy.configuration
+        transport.set_hello(
+            Hello(configuration.incarnation, is_confirmed, configuration.cluster_version)
+        )
 
     def _observe_status(self, peer: str, status: CopyStatus) -> None:
         if peer != self.copy.name:

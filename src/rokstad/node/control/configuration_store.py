@@ -21,6 +21,7 @@ from rokstad.configuration.lineage import may_descend_from
 from rokstad.configuration.local_copy import AcceptorState, ConfigurationCopy, DiskState
 from rokstad.configuration.model import Configuration, Inventory
 from rokstad.configuration.placement import place_new_links
+from rokstad.configuration.versions import decode_configuration
 from rokstad.context.settings import CONFIGURATION_DIRECTORY, NodeSettings
 from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.storage.files import sync_path
@@ -60,7 +61,7 @@ class ConfigurationStore:
 
     def read_configuration(self) -> Configuration:
         """Return the configuration without its inventory."""
-        configuration = decode_compressed(self._path.read_bytes(), Configuration)
+        configuration = decode_configuration(self._directory.parent, self._path.read_bytes())
         return remove_revoked_tokens(configuration, self._directory.parent)
 
     def save_configuration(

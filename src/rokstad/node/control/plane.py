@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 from rokstad.configuration.incarnations import begin_restore_revision
 from rokstad.configuration.local_copy import CopyUpdate, DiskState
 from rokstad.configuration.model import NodeInfo
+from rokstad.configuration.versions import validate_cluster_version
 from rokstad.context.node_context import NodeContext
 from rokstad.context.settings import NodeSettings, read_radio_key
 from rokstad.errors import RokstadError
@@ -120,6 +121,7 @@ class ControlPlane:
         name, membership = self._settings.name, self._membership
         versions, change_time = (b"", b""), 0.0
         while self._copy.disk_state is not DiskState.SUPERSEDED and not self._is_removed():
+            self._validate_cluster_version()
             previous, versions = versions, (membership.version_value, self._writer.encode_version())
             change_time = change_time if versions == previous else time.monotonic()
             is_overdue = time.monotonic() > change_time + _VERSION_MISMATCH_SECONDS
@@ -142,6 +144,14 @@ class ControlPlane:
         if self._copy.disk_state is DiskState.SUPERSEDED:
             raise DiskSupersededError(self._settings)
         raise NodeRemovedError(name)
+
+    def _validate_cluster_version(self) -> None:
+        """Exit if the other nodes refuse this release, so that it is not elected as an owner."""
+        transport, nodes = self.context.transport, self._copy.configuration.nodes
+        hellos = [hello for peer, hello in transport.list_peer_hellos().items() if peer in nodes]
+        for hello in transport.hello, *hellos:
+            if hello.incarnation >= transport.hello.incarnation:
+                validate_cluster_version("the cluster", hello.cluster_version)
 
     def _is_removed(self) -> bool:
         is_listed = self._settings.name in self._copy.configuration.nodes
