@@ -7,6 +7,7 @@ resulting template, which formulas of one shape share. No code is compiled or ex
 import ast
 import math
 import re
+import threading
 from collections.abc import Iterator
 from functools import lru_cache
 from typing import NamedTuple
@@ -55,6 +56,8 @@ _TOKEN_PATTERN = re.compile(
     re.VERBOSE,
 )
 _DECIMAL_COMMA_PATTERN = re.compile(r"[0-9],[0-9]")
+# In some releases of Python 3.11, concurrent parses raise `SystemError` (CPython issue 106905).
+_PARSER_LOCK = threading.Lock()
 
 
 class Name(NamedTuple):
@@ -169,7 +172,9 @@ def _parse_template(template: str) -> Program:
         if (depth := depth + (1 if parenthesis[0] == "(" else -1)) > MAX_DEPTH:
             raise _create_depth_error(parenthesis.start())
     try:
-        return tuple(_iterate_steps(ast.parse(template, mode="eval").body, 0))
+        with _PARSER_LOCK:
+            tree = ast.parse(template, mode="eval")
+        return tuple(_iterate_steps(tree.body, 0))
     except SyntaxError as error:
         reason = "the parentheses do not match" if depth else "an operator or an operand is missing"
         raise _TemplateError((error.offset or len(template)) - 1, reason) from None
