@@ -25,8 +25,8 @@
 - **Live readings starved during that upload**: their p99 delay was 57 s, and 38 s after a first fix. It is 14 s since the links take turns.
 - **A restore lost readings.** The owner skipped a device that the restored register lacked, reported the chunk as saved, and the edge deleted the only copy. An independent test on real processes found it. The edge now keeps such devices' records.
 - **A refused edge kept its link** from a healthy owner for 53 s. It is 11 s now.
+- **Twelve dams' full days were stored after 8 minutes at most, but not streamed after 19.** Nodes and consumers were idle. I suspected reads from compacted segments, and then the pauses of the thread pools. A trace of the poller showed that each batch waited 0.12 s for an owner that had already caught up: the flag that skips this wait was an alias of a set that had just been emptied. One stream then had 0.46 million rows per second instead of 9. With that fixed, all was streamed after 360 s, at `658dd2d8`.
 
 ## Open
-- Twelve dams' full days have not been uploaded at once.
 - Behind a backhaul slower than 0.85 s, a link stays with the edge, so it gets no acknowledgements and no rate changes.
 - A restarted gateway without a time reference waits for the nodes. It could instead collect, and report the uncertainty.

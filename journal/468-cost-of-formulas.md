@@ -23,4 +23,8 @@ So the alarms now poll every 5 s, unless a crossing or an entry ends the wait, a
 ## The full fleet
 One pair of 60,000 sensors on 20 nodes ran with those changes, at `f98259da` and seed 21. Other jobs took the machine to a load of 150, so both runs fell over 300 s behind, and **neither reached a steady state**. Setting the 31,000 formulas took 15 s. The run with formulas changed owners 100 times, against 21. While both caught up, they took 3.80 cores for 74,000 readings a second, and 2.34 for 62,000: **36% more per reading**. A twelfth of the nodes' added time was `find_waiting_series`, which each checkpoint repeats for every waiting input.
 
-**The CPU target is therefore not shown to be met.** Next: a pair on a quiet machine, a count of the waiting series that is kept up to date instead, and fewer batches per second in a backlog.
+A pair of 15,000 sensors at `224dbad3`, stopped after 110 s and before its checks, took 0.769 and 0.867 cores: 13% more.
+
+A second full pair, at `6789cadd` and seed 74101, did reach a steady state, and lost a zone at second 660 of 840. After the warm-up it took 1.87 and 2.37 cores: **27% more, so the target is missed**. The median link's p99 age was 57.5 and 58.1 s, and the largest age 103 and 106 s. All 78 million streamed computed rows were right, and none was missing. The benchmark's report then failed on the links without a radio, so that run's stored readings and alarms were not checked.
+
+Next: a count of the waiting series that is kept up to date, and fewer batches per second in a backlog.

@@ -33,3 +33,13 @@ its lease in etcd and be elected for links whose replicas refuse it.
 The mechanism cannot see a change of format that bypasses it. `tests/release/wire_schema.py` lists each field of
 each typed message, and a test compares that with the list of the lowest supported version. It does not cover
 payloads that are `bytes` in their message, such as the alarm requests, nor a change of meaning.
+
+## Trial
+`benchmarks.fleet.load --fsk --zones 3 --sensors 10000 --nodes 6 --seed 74001 --event rolling-upgrade@720` upgraded three
+nodes, went back, upgraded all six and finalized, in 214 s. The new release was a copy of an early form of this change whose only
+difference was the range 1 to 2, so **no format changed**. The gateways ran the new release throughout.
+
+None of 36.7 million streamed readings was wrong, misordered or missing. The largest age was 80 s, against a target of 75; it was
+81 s in the period before the event. Other jobs kept the machine's CPU at over 90%.
+
+Still to do: the same from `3cd2cbde`, the first commit with the mechanism, across a real change of format.

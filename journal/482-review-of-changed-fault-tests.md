@@ -60,3 +60,9 @@ The negotiation is right for adjacent releases. These were found by reading, and
 | A peer's refusal could satisfy the test of a node's own disk. | The test requires the disk's path. |
 | The test needed each health report within 3 s, and no stall of the sensor over 2 s. | It repeats the command. It allows no `lost` row, but now misses a gap of under a minute in another state. |
 | A node whose lowest version is above the cluster's stays electable, or writes a version that its disk does not record. | Only a release that raises the minimum can meet this. A comment at the constant says what it must do. |
+
+## A second review
+`69e50409` caps a simulated tick at 14 s, since the cost model gave one 19.7 s and the worker was restarted as hung, as documented.
+Another reviewer found the test no weaker: the cap applies to 2 of its 149 ticks and to no other test, and the test fails if every offer is accepted.
+But it has only 2 offers, and had none at `841555a1`. With `byte_seconds = 0.005` it would have 195, and need no cap.
+That reviewer also read `72d022be` and `c6bf32a0`, which only tighten checks.

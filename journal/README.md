@@ -29,6 +29,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 313: [Where the time goes, after digests, batches and rounds](313-where-the-time-goes.md)
 - 314: [600,000 sensors on separate machines](314-separate-machines.md)
 - 315: [Where the time goes, after compiled blocks and device streams](315-where-the-time-goes-after-compilation.md)
+- 316: [Where the time goes, with entries, formulas and overlapping replica sets](316-where-the-time-goes-with-formulas.md)
 
 ## Coding and prediction
 

@@ -86,7 +86,8 @@ def run_event(
     deployment: Deployment, name: str, second: int, start_second: int, field_process_id: int
 ) -> EventRecord:
     time.sleep(max(0, start_second + second - time.time()))
-    links = deployment.client.get_links()
+    radio_links = deployment.workload.links
+    links = [each for each in deployment.client.get_links() if each.link in radio_links]
     start_time = time.time()
     start = round(start_time - start_second)
     print(time.strftime("%X"), f"{name} starts at {start} s", flush=True)
