@@ -1,6 +1,6 @@
 # Radio format 5
 
-This is a paper design, and its sizes are counted from the fields. [420](420-device-streams.md) and [421](421-admission-watermark.md) say how its streams were built instead. Format 5 takes every radio change of release 0.3.0, so that 60,000 sensors are updated once. It has three parts. The backlog's part is built first, and [the protocol page](../docs/protocol.md) specifies what exists.
+This is a paper design, and its sizes are counted from the fields. [420](420-device-streams.md) and [421](421-admission-watermark.md) say how its streams were built instead. Format 5 takes every radio change of release 0.3.0, so that 60,000 sensors are updated once. It has three parts. The backlog's part is built first, and [the protocol page](../docs/reference/protocol.md) specifies what exists.
 
 | Part | Problem | On air |
 |---|---|---|

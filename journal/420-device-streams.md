@@ -4,7 +4,7 @@
 At `5d861fb` a tag covered a random id of the flash, which a copy shares. So the sensor guessed whether it was a copy, from inode numbers, change times and serial numbers, and the collector guessed whether a second id was a duplicate or a successor, from silence and boot ids. After a rollback it also held back backlogs, on the evidence of three witness sensors. [310](310-stored-block-key.md) and [311](311-radio-format-5.md) proposed streams on paper, and [411](411-branches.md) has the stored side as it was built.
 
 ## Decision
-**The device opens a stream before it stamps a second in a boot, and every tag covers the newest stream's id.** The collector walks from an unknown stream to a recorded one and proposes those between. It decides nothing. [The protocol page](../docs/protocol.md#streams) specifies it, and [421](421-admission-watermark.md) has the acknowledgements.
+**The device opens a stream before it stamps a second in a boot, and every tag covers the newest stream's id.** The collector walks from an unknown stream to a recorded one and proposes those between. It decides nothing. [The protocol page](../docs/reference/protocol.md#streams) specifies it, and [421](421-admission-watermark.md) has the acknowledgements.
 
 | On paper | Built | Why |
 |---|---|---|

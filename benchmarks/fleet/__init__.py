@@ -1,1 +1,1 @@
-"""Benchmarks of a whole fleet on one machine. docs/fleet.md has the commands and results."""
+"""Benchmarks of a whole fleet on one machine. docs/benchmarks.md has the commands and results."""

@@ -1,1 +1,1 @@
-"""The fleet on separate machines. See docs/fleet.md."""
+"""The fleet on separate machines. See docs/benchmarks.md."""

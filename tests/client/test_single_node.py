@@ -333,7 +333,7 @@ def test_tail_begins_with_the_newest_reading(cluster):
 
 
 def test_documented_examples(cluster, monkeypatch):
-    page = (Path(__file__).parents[2] / "docs" / "api.md").read_text()
+    page = (Path(__file__).parents[2] / "docs" / "reference" / "api.md").read_text()
     monkeypatch.chdir(cluster.directory.parent)
     run_command(*re.search(r"^rokstad (export .*)", page, re.MULTILINE)[1].split())
     names = {}

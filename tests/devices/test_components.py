@@ -31,7 +31,7 @@ from rokstad.protocol.link import LinkConfig, Packet, RadioBudget
 from rokstad.sensor.provisioning import provision_sensors
 
 KEY = datagram.derive_datagram_key(bytes(range(32)))
-DOCUMENT = Path(__file__).parents[2] / "docs" / "devices.md"
+DOCUMENT = Path(__file__).parents[2] / "docs" / "reference" / "devices.md"
 ADDRESS = ("127.0.0.1", 1)
 
 

@@ -33,7 +33,7 @@ from tests.faults.workload import (
 )
 
 REQUEST_ERRORS = (OSError, http.client.HTTPException)
-# The values of the Python client, from docs/api.md.
+# The values of the Python client, from docs/reference/api.md.
 STREAM_TIMEOUT_SECONDS, QUERY_TIMEOUT_SECONDS = 4, 20
 
 

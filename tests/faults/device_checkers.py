@@ -14,7 +14,7 @@ from tests.faults.history import (
     State,
 )
 
-# The promise of docs/time.md.
+# The promise of docs/reference/time.md.
 MAX_TIMESTAMP_ERROR_SECONDS = 1
 
 

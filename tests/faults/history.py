@@ -13,7 +13,7 @@ import numpy as np
 from tests.support.entry_history import EntryHistory
 
 ERROR_BOUND = 0.05
-# One of the values that docs/api.md calls invalid.
+# One of the values that docs/reference/api.md calls invalid.
 ERROR_CODE = -7999.0
 # A real device's value is its index times this, plus the second at which it was sampled.
 DEVICE_VALUE_RANGE = 100_000

@@ -1,4 +1,4 @@
-"""The product produces the test vectors of docs/protocol.md."""
+"""The product produces the test vectors of docs/reference/protocol.md."""
 
 from typing import get_args
 

@@ -1,4 +1,4 @@
-"""The tables of test vectors in docs/protocol.md. Run this module to print them."""
+"""The tables of test vectors in docs/reference/protocol.md. Run this module to print them."""
 
 import numpy as np
 
@@ -24,7 +24,7 @@ from rokstad.protocol.streams import NO_PARENT, StreamHeader
 from rokstad.sensor.provisioning import Provisioning
 from tests.support.firmware import NONCE, ROOT, PythonSensor, compute_beacon_end
 
-DOCUMENT = ROOT / "docs" / "protocol.md"
+DOCUMENT = ROOT / "docs" / "reference" / "protocol.md"
 START = 1_798_761_600
 KEYS = bytes(range(32)), bytes(range(32, 64))
 OWN = Provisioning(3, Rotation(16, 5, 3), 0.05, 1, RADIO_PROFILES["fsk"], *KEYS)

@@ -1,4 +1,4 @@
-/* The flash layout of docs/flash.md. */
+/* The flash layout of docs/reference/flash.md. */
 #ifndef ROKSTAD_FLASH_H
 #define ROKSTAD_FLASH_H
 

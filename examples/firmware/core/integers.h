@@ -1,4 +1,4 @@
-/* Integer operations with the semantics that docs/protocol.md states. */
+/* Integer operations with the semantics that docs/reference/protocol.md states. */
 #ifndef ROKSTAD_INTEGERS_H
 #define ROKSTAD_INTEGERS_H
 

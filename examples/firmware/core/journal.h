@@ -1,4 +1,4 @@
-/* The journals and checksums of docs/flash.md. */
+/* The journals and checksums of docs/reference/flash.md. */
 #ifndef ROKSTAD_JOURNAL_H
 #define ROKSTAD_JOURNAL_H
 

@@ -1,4 +1,4 @@
-/* A sensor of docs/protocol.md. It uses no heap, and one `Sensor` holds all its state. */
+/* A sensor of docs/reference/protocol.md. It uses no heap, and one `Sensor` holds all its state. */
 #ifndef ROKSTAD_SENSOR_H
 #define ROKSTAD_SENSOR_H
 

@@ -11,7 +11,7 @@
 /* The most spans that `list_spans` returns. */
 #define MAX_SPANS 4
 
-/* The fields of docs/flash.md, in their order. */
+/* The fields of docs/reference/flash.md, in their order. */
 typedef struct {
     uint64_t clock_id;
     Anchor anchor;

@@ -1,4 +1,4 @@
-/* The seconds under which a sensor stores its samples, and their later timestamps: docs/time.md.
+/* The seconds under which a sensor stores its samples, and their later timestamps: docs/reference/time.md.
  * For each second, call `add_sample` if it has one, store that, and call `advance_second`. */
 #ifndef ROKSTAD_TIMELINE_H
 #define ROKSTAD_TIMELINE_H

@@ -1,4 +1,4 @@
-/* The datagrams of docs/devices.md and the time transfer of docs/time.md, in place of a radio. */
+/* The datagrams of docs/reference/devices.md and the time transfer of docs/reference/time.md, in place of a radio. */
 #ifndef ROKSTAD_UDP_RADIO_H
 #define ROKSTAD_UDP_RADIO_H
 

@@ -1,4 +1,4 @@
-"""What a sensor knows about the time of its unverified samples. `docs/flash.md` has the layout."""
+"""What a sensor knows about the time of its unverified samples (`docs/reference/flash.md`)."""
 
 import struct
 from typing import NamedTuple

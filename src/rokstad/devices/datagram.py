@@ -1,4 +1,4 @@
-"""The UDP envelope of a radio packet. `docs/devices.md` specifies it."""
+"""The UDP envelope of a radio packet. `docs/reference/devices.md` specifies it."""
 
 import hashlib
 import hmac

@@ -3,7 +3,7 @@
 A majority of system clocks verifies link time. Without one, link time is the earliest time that a
 credible clock shows, and its error covers all the others. A time that is too early can step
 forward later, but one that is too late takes seconds that the sensors will need.
-All `now_us` are of the gateway's local clock. `docs/time.md` has the reasons.
+All `now_us` are of the gateway's local clock. `docs/reference/time.md` has the reasons.
 """
 
 from collections.abc import Collection, Mapping

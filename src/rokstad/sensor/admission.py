@@ -1,5 +1,6 @@
-"""Whether a collector means this device when it names the address. `docs/protocol.md` has both
-tables.
+"""Whether a collector means this device when it names the address.
+
+`docs/reference/protocol.md` has both tables.
 """
 
 import enum

@@ -2,7 +2,7 @@
 
 Samples are consecutive cells of a ring. A *run* maps consecutive cells to consecutive seconds,
 so downtime occupies no cells, and a run can get its time after its samples were written. A second
-that no intact record accounts for is OVERWRITTEN. `docs/flash.md` specifies the layout.
+that no intact record accounts for is OVERWRITTEN. `docs/reference/flash.md` specifies the layout.
 """
 
 import random

@@ -13,7 +13,7 @@ DEFAULT_START = 1_798_761_600
 
 
 class Physics(StrEnum):
-    """An effect that is added to the default field. `docs/scenarios.md` describes each."""
+    """An effect that is added to the default field. `docs/reference/scenarios.md` lists each."""
 
     DRIVERS = "drivers"
     DELAYS = "delays"

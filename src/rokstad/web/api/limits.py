@@ -1,4 +1,4 @@
-"""The limits of one node's API. docs/api.md states them."""
+"""The limits of one node's API. docs/reference/api.md states them."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
