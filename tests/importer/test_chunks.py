@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from rokstad.errors import InvalidInputError
+from rokstad.formats import delimited
 from rokstad.importer import parquet_table, samples, table, text_blocks
 from rokstad.importer.options import ConflictPolicy, ImportOptions
 from rokstad.importer.recordings import read_recordings
@@ -222,3 +223,14 @@ def test_a_parquet_decimal_is_the_nearest_float(tmp_path):
     times = pa.array(np.arange(500), pa.timestamp("s"))
     pq.write_table(pa.table({"time": times, "a": values}), tmp_path / "input.parquet")
     assert list(read_file(tmp_path / "input.parquet")[1]["a"].values()) == list(map(float, texts))
+
+
+@pytest.mark.parametrize("line_number", [1, 2, 300])
+def test_line_above_the_limit_is_refused_before_its_end_is_read(tmp_path, monkeypatch, line_number):
+    monkeypatch.setattr(delimited, "MAX_LINE_LENGTH", 10_000)
+    monkeypatch.setattr(text_blocks, "BLOCK_CHARACTERS", 500)
+    lines = ("time,a\n" + format_rows(str)).splitlines(keepends=True)[: line_number - 1]
+    # Reading the last byte would raise an encoding error instead.
+    (path := tmp_path / "input.csv").write_bytes("".join(lines).encode() + b"1," * 50_000 + b"\xff")
+    with pytest.raises(InvalidInputError, match=f"line {line_number} has over 10,000 characters"):
+        read_file(path)

@@ -1,10 +1,11 @@
 """Rows of delimited text files, with errors that name the file and line."""
 
 import csv
+import io
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from itertools import compress, islice
+from itertools import chain, compress, islice
 from pathlib import Path
 from typing import NamedTuple, TextIO
 
@@ -17,7 +18,7 @@ DEFAULT_ENCODING = "utf-8-sig"
 BYTE_ORDER_MARK = "\ufeff"
 MAX_PREAMBLE_ROWS = 100
 # While delimiters are tried, a whole line of a wide file can be one cell.
-MAX_CELL_LENGTH = 1 << 24
+MAX_CELL_LENGTH = MAX_LINE_LENGTH = 1 << 24
 
 # A lone surrogate, which no decoded text contains.
 _END_MARKER = "\ud800"
@@ -57,7 +58,25 @@ class UnterminatedRow(Row):
 def iterate_rows(path: Path, delimiter: str, encoding: str = DEFAULT_ENCODING) -> Iterator[Row]:
     """Yield each row that has a non-blank cell."""
     with open_text(path, encoding) as file:
-        yield from parse_rows(path, file, delimiter)
+        blocks = iterate_line_blocks(path, file, io.DEFAULT_BUFFER_SIZE)
+        yield from parse_rows(path, chain.from_iterable(blocks), delimiter)
+
+
+def iterate_line_blocks(path: Path, file: TextIO, block_length: int) -> Iterator[list[str]]:
+    """Yield the lines of `file` in blocks of at least `block_length` characters.
+
+    Unlike `readlines`, it reads a bounded part of a line that exceeds `MAX_LINE_LENGTH`.
+    """
+    line_count = 0
+    while text := file.read(block_length) + file.readline(MAX_LINE_LENGTH + 1):
+        lines = io.StringIO(text, newline="").readlines()
+        line_count += len(lines)
+        if len(lines[-1]) > MAX_LINE_LENGTH:
+            raise InvalidInputError(
+                f"{path}: line {line_count} has over {MAX_LINE_LENGTH:,} characters; "
+                "expected text with one row per line"
+            )
+        yield lines
 
 
 @contextmanager

@@ -1,13 +1,14 @@
 """Blocks of lines. Arrow parses a block of complete records, and Python any other line."""
 
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import TextIO
 
 import pyarrow as pa
 import pyarrow.compute as pc
 from pyarrow import csv
 
-from rokstad.formats.delimited import BYTE_ORDER_MARK
+from rokstad.formats.delimited import BYTE_ORDER_MARK, iterate_line_blocks
 from rokstad.importer.table import is_export_header
 
 BLOCK_CHARACTERS = 8 << 20
@@ -16,7 +17,8 @@ BLOCK_CHARACTERS = 8 << 20
 class LineBuffer:
     """The lines of a file that may still be parsed, by their numbers from 1."""
 
-    def __init__(self, file: TextIO, report_bytes: Callable[[int], None]) -> None:
+    def __init__(self, path: Path, file: TextIO, report_bytes: Callable[[int], None]) -> None:
+        self._blocks = iterate_line_blocks(path, file, BLOCK_CHARACTERS)
         self._file, self._report_bytes = file, report_bytes
         self._lines: list[str] = []
         self._first_number = 1
@@ -40,7 +42,7 @@ class LineBuffer:
     def _read_lines(self) -> bool:
         del self._lines[: self._first_needed_number - self._first_number]
         self._first_number = self._first_needed_number
-        lines = self._file.readlines(BLOCK_CHARACTERS)
+        lines = next(self._blocks, [])
         self._lines += lines
         self._report_bytes(self._file.buffer.tell())
         return bool(lines)

@@ -383,7 +383,7 @@ def iterate_text_chunks(
 ) -> Iterator[Table]:
     """Yield the chunks of the table below each distinct header of the file, as text."""
     with open_text(path, options.encoding) as file:
-        yield from _TextReader(path, LineBuffer(file, report_bytes), options).iterate_chunks()
+        yield from _TextReader(path, LineBuffer(path, file, report_bytes), options).iterate_chunks()
 
 
 def _count_decimals(number: str) -> int:
