@@ -1,14 +1,13 @@
-"""Array types and the decorator of Numba kernels."""
+"""Array types and the decorators of Numba kernels.
+
+The decorators import Numba, so that a client, which needs only the types, starts without it.
+"""
 
 from collections.abc import Callable
 from typing import Annotated, TypeVar, cast
 
-import numba
 import numpy as np
-from numba.extending import register_jitable
 from numpy.typing import NDArray
-
-from rokstad.kernel_cache import KernelCache
 
 BoolArray = NDArray[np.bool_]
 ByteArray = NDArray[np.uint8]
@@ -31,6 +30,10 @@ INLINE_OPTIONS = _OPTIONS | {"forceinline": True, "no_cpython_wrapper": True, "_
 
 
 def _create_cached_kernel(function: _Function, **options: bool) -> _Function:
+    import numba
+
+    from rokstad.kernel_cache import KernelCache
+
     dispatcher = numba.njit(**(_OPTIONS | options))(function)
     # `cache=True` sets this attribute to Numba's own cache, and takes no other class.
     dispatcher._cache = KernelCache(function)
@@ -67,9 +70,13 @@ def inline_kernel(function: _Function) -> _Function:
 
     Array arguments are not reference-counted, which would dominate the cost of a small function.
     """
+    import numba
+
     return cast(_Function, numba.njit(**INLINE_OPTIONS)(function))
 
 
 def shared_function(function: _Function) -> _Function:
     """Like `inline_kernel`, for a `function` that Python calls too. Python interprets it."""
+    from numba.extending import register_jitable
+
     return cast(_Function, register_jitable(**INLINE_OPTIONS)(function))

@@ -25,7 +25,7 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def disable_packing(monkeypatch):
     """A packed result would be in the socket's buffers before its node fails."""
-    monkeypatch.setattr("rokstad.client.api.PACKING_VERSION", "none")
+    monkeypatch.setattr("rokstad.delivery.packed_readings.PACKING_VERSION", "none")
 
 
 def connect_to_node_first(cluster, name, monkeypatch):
@@ -84,7 +84,7 @@ def test_packed_result_continues_after_a_lost_connection(cluster, monkeypatch):
     with cluster.create_client() as client:
         result = client.iterate_readings(sensor="long")
         batches = [next(result)]
-        monkeypatch.setattr("rokstad.client.api.unpack_readings", fail_once)
+        monkeypatch.setattr("rokstad.delivery.packed_readings.unpack_readings", fail_once)
         batches += result
     assert len(batches) > 1 and batches[-1].remaining_row_count == 0
     check_long_series(pa.Table.from_batches([batch.readings for batch in batches]))

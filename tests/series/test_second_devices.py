@@ -21,7 +21,8 @@ from rokstad.errors import InvalidInputError
 from rokstad.notifications.mqtt.messages import FEED_SCHEMA, PayloadEncoder
 from rokstad.protocol.records import LinkSummary, SeriesStart
 from rokstad.protocol.streams import UNKNOWN_TIME_ERROR
-from rokstad.series.branch_inclusions import find_downtime_ends, format_branch, parse_branch
+from rokstad.series.branch_inclusions import find_downtime_ends
+from rokstad.series.branch_names import format_branch, parse_branch
 from rokstad.series.branches import BranchRecorder
 from rokstad.series.corrections import Inclusion, include_readings
 from rokstad.series.view import SeriesView

@@ -1,5 +1,7 @@
 """Entry point of the rokstad command."""
 
+import atexit
+import gc
 import pkgutil
 import sys
 from typing import Annotated
@@ -9,6 +11,8 @@ import typer
 from rokstad.cli.argument_validation import add_argument_validation
 from rokstad.errors import InvalidInputError, RokstadError
 
+# Imports and decoded responses allocate many objects and no garbage. Python's default is 700.
+_GC_ALLOCATION_THRESHOLD = 10_000
 # Each command's function or group, as module:name in this package.
 _COMMANDS_BY_TOPIC = {
     "Trying and planning": {
@@ -94,6 +98,9 @@ def __getattr__(name: str) -> typer.Typer:
 
 def main() -> None:
     """Run the command. Exit with status 2 on invalid input and 1 on any other expected failure."""
+    gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
+    # The interpreter's exit would otherwise traverse every imported object several times.
+    atexit.register(gc.freeze)
     try:
         app = create_app("".join(sys.argv[1:2]))
         add_argument_validation(app)

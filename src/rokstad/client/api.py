@@ -45,13 +45,6 @@ from rokstad.delivery.formula_views import (
     FormulaUpdate,
     FormulaView,
 )
-from rokstad.delivery.packed_readings import (
-    PACKED_SCHEMA,
-    PACKING_HEADER,
-    PACKING_VERSION,
-    unpack_blocks,
-    unpack_readings,
-)
 from rokstad.delivery.register_views import (
     AnnotationList,
     AnnotationView,
@@ -220,6 +213,9 @@ class Client(EntryMethods):
         **options: Unpack[QueryOptions],
     ) -> Generator[ResultBatch, None, None]:
         """Yield the rows of `read_readings` in batches, for results larger than memory."""
+        # It imports Numba, and Arrow then imports pandas, which doubles the time of other calls.
+        from rokstad.delivery import packed_readings
+
         body = build_parameters(options, start, end)
         body.update(format="arrow", compression="zstd", step=format_step(step))
         if step is not None:
@@ -234,8 +230,8 @@ class Client(EntryMethods):
             snapshot = reader.schema.metadata[SNAPSHOT_KEY].decode()
             revision = int(reader.schema.metadata[REVISION_KEY])
             for batch in reader:
-                if batch.num_rows and batch.schema == PACKED_SCHEMA:
-                    batch = unpack_readings(batch, schema)
+                if batch.num_rows and batch.schema == packed_readings.PACKED_SCHEMA:
+                    batch = packed_readings.unpack_readings(batch, schema)
                 if not batch.num_rows:  # Also a page whose entries were all withdrawn.
                     continue
                 if remaining_row_count is not None:
@@ -253,7 +249,7 @@ class Client(EntryMethods):
             "/api/v1/readings",
             parse_response,
             timeout_seconds=_QUERY_TIMEOUT_SECONDS,
-            headers={PACKING_HEADER: PACKING_VERSION},
+            headers={packed_readings.PACKING_HEADER: packed_readings.PACKING_VERSION},
             json=body,
         )
 
@@ -265,6 +261,8 @@ class Client(EntryMethods):
         `start` is a time, "latest" for each sensor's newest reading, or None for its first.
         `cursor` resumes an earlier stream, and replaces all other arguments.
         """
+        from rokstad.delivery import packed_readings
+
         body = build_parameters(selectors, start) | {"cursor": cursor}
         body.update(format="arrow", compression="zstd")
 
@@ -277,7 +275,11 @@ class Client(EntryMethods):
                     body.pop(name, None)
                 body["cursor"] = checkpoint.cursor
                 yielded_at = time.monotonic()
-                rows = unpack_blocks(batch) if batch.schema == PACKED_SCHEMA else batch
+                rows = (
+                    packed_readings.unpack_blocks(batch)
+                    if batch.schema == packed_readings.PACKED_SCHEMA
+                    else batch
+                )
                 yield StreamBatch(decode_dictionaries([rows], rows.schema), checkpoint)
                 available_at += max(time.monotonic() - yielded_at - _MAX_CONSUMER_SECONDS, 0)
                 if not checkpoint.unavailable_links or self._node_count == 1:
@@ -292,7 +294,7 @@ class Client(EntryMethods):
             "/api/v1/stream",
             parse_response,
             timeout_seconds=_STREAM_TIMEOUT_SECONDS,
-            headers={PACKING_HEADER: PACKING_VERSION},
+            headers={packed_readings.PACKING_HEADER: packed_readings.PACKING_VERSION},
             json=body,
         )
 

@@ -10,7 +10,7 @@ from rokstad.delivery.annotations import Annotation, AnnotationType
 from rokstad.delivery.times import convert_optional_second, convert_to_datetime
 from rokstad.protocol.inventory import Change, ChangeAction, SensorInfo
 from rokstad.protocol.seconds import MAX_SECOND
-from rokstad.series.branch_inclusions import format_branch
+from rokstad.series.branch_names import format_branch
 from rokstad.series.register import needs_seal
 
 if TYPE_CHECKING:

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.series.branch_inclusions import parse_branch
+from rokstad.series.branch_names import parse_branch
 from rokstad.series.register import get_installed_range, get_revision, has_bounds
 
 # A longer selection builds its sensors on each access, so that it takes little memory.

@@ -19,7 +19,8 @@ from rokstad.node.clocks import vote_link_time
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, subtract_ranges
-from rokstad.series.branch_inclusions import format_branch, list_branch_reports
+from rokstad.series.branch_inclusions import list_branch_reports
+from rokstad.series.branch_names import format_branch
 from rokstad.series.register import get_installed_range, has_bounds, has_ended
 from rokstad.series.view import SeriesView
 

@@ -1,6 +1,5 @@
 """The readings of an installation's other branches, and the command that includes them."""
 
-import re
 from collections.abc import Iterable, Sequence
 
 import msgspec
@@ -9,17 +8,16 @@ from msgspec.structs import replace
 
 from rokstad.codec.quantizer import ABSENT, MISSING
 from rokstad.errors import InvalidInputError
-from rokstad.protocol.inventory import MAX_LINK_ADDRESSES, SensorInfo
+from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range, find_gaps, subtract_ranges
 from rokstad.protocol.seconds import format_time
-from rokstad.protocol.streams import MIN_BRANCH_ID, NO_PARENT
+from rokstad.protocol.streams import NO_PARENT
+from rokstad.series.branch_names import format_branch
 from rokstad.series.register import get_installed_range
 from rokstad.series.view import BEFORE_SERIES, NO_SOURCE, SeriesView, Source, clip_sources
 from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND, clip_ranges
 from rokstad.storage.store import Store
 
-# The name of the branch whose id is its address.
-_FIRST_NAME = "first"
 _READ_SECONDS = 86_400
 
 
@@ -47,24 +45,6 @@ class SourceReport(msgspec.Struct, frozen=True, array_like=True):
     has_start: bool
     # The seconds from `first_sample` on for which they have no reading.
     uncovered: list[Range]
-
-
-def format_branch(stream_id: int) -> str:
-    """Return the name by which an operator selects a branch of an installation."""
-    if stream_id < MIN_BRANCH_ID:
-        return _FIRST_NAME
-    return f"b{(stream_id - MIN_BRANCH_ID) // MAX_LINK_ADDRESSES:08x}"
-
-
-def parse_branch(name: str, address: int) -> int:
-    """Invert `format_branch`, or raise `InvalidInputError`."""
-    if name == _FIRST_NAME:
-        return address
-    if not re.fullmatch("b[0-9a-f]{8,12}", name):
-        raise InvalidInputError(
-            f"branch must be a name from `rokstad instrument excluded`, got {name[:60]!r}"
-        )
-    return MIN_BRANCH_ID + int(name[1:], 16) * MAX_LINK_ADDRESSES + address
 
 
 def list_branch_reports(

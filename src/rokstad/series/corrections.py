@@ -15,10 +15,10 @@ from rokstad.protocol.ranges import Range, add_range, add_ranges, subtract_range
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
 from rokstad.series.branch_inclusions import (
     SourceReport,
-    format_branch,
     include_branch,
     report_sources,
 )
+from rokstad.series.branch_names import format_branch
 from rokstad.series.register import get_installed_range, needs_seal
 from rokstad.series.stored import StoredSeries, intersect_ranges
 from rokstad.storage.coverage import clip_ranges

@@ -28,7 +28,7 @@ from rokstad.delivery.serving.service import DeliveryService
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.series.branch_inclusions import parse_branch
+from rokstad.series.branch_names import parse_branch
 from rokstad.series.corrections import Inclusion, include_late_readings, include_readings
 from rokstad.web.api.admission import Admission, Reservations
 from rokstad.web.api.bodies import JsonBody
