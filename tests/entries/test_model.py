@@ -12,10 +12,10 @@ from rokstad.delivery.messages import GatherRequest
 from rokstad.delivery.selection import group_addresses
 from rokstad.delivery.serving import calls
 from rokstad.delivery.snapshots import decode_snapshot
-from rokstad.entries import writer
+from rokstad.entries import trimming, writer
 from rokstad.errors import ConflictError
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.series import entry_checkpoints, entry_index, entry_reader
+from rokstad.series import entry_checkpoints, entry_index, entry_reader, part_deletion
 from rokstad.storage import entry_parts
 from tests.support.entries import AUTHOR, EntryNode, build_table, list_rows
 
@@ -44,6 +44,8 @@ def _use_small_units(monkeypatch):
     monkeypatch.setattr(entry_checkpoints, "_LONG_RUN_ROWS", 45)
     monkeypatch.setattr(entry_checkpoints, "_BATCH_ROWS", 100)
     monkeypatch.setattr(writer, "_MAX_INLINE_ROWS", 10)
+    monkeypatch.setattr(trimming, "_BATCH_ROWS", 30)
+    monkeypatch.setattr(part_deletion, "GRACE_SECONDS", 0)
     monkeypatch.setattr(entry_pages, "_PAGE_ROWS", 300)
     defaults = entry_index.split_runs.__defaults__
     monkeypatch.setattr(entry_index.split_runs, "__defaults__", (*defaults[:2], 30))
@@ -78,7 +80,12 @@ async def write_random_load(node, model, rng):
     changed = {key[0] < "c" for key, value in values.items() if stored.get(key) != value}
     assert result.is_stored == bool(changed)
     if changed:
-        committed = {key: value for key, value in values.items() if (key[0] < "c") in changed}
+        # A load has only the rows that it has added.
+        committed = {
+            key: value
+            for key, value in values.items()
+            if (key[0] < "c") in changed and (is_correction or key not in stored)
+        }
         model.commands.append((result.load_id, committed))
 
 
@@ -99,6 +106,9 @@ async def apply_random_command(node, model, rng):
             model.commands.append((None, dict.fromkeys(keys)))
     elif choice < 0.4:
         node.begin_epoch()
+    elif choice < 0.55:
+        for link in node.owned_links:
+            await node.entry_handlers.sweep_parts(link)
     else:
         await write_random_load(node, model, rng)
 
@@ -142,7 +152,7 @@ async def list_history(node):
 async def test_queries_and_announced_changes_match_the_model(seed, monkeypatch):
     monkeypatch.setattr(entry_checkpoints, "MERGE_COMMIT_COUNT", [1, 2, 4, 100][seed % 4])
     rng, node, model = random.Random(seed), EntryNode(SENSORS), Model()
-    for _ in range(40):
+    for _ in range(50):
         before, grid = model.get_values(), rng.choice([None, *GRIDS])
         plan = await node.plan_query(grid=grid)
         snapshot, earlier = decode_snapshot(plan.encode_snapshot()), await node.execute_query(plan)

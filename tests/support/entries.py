@@ -8,6 +8,7 @@ import pyarrow as pa
 from rokstad.configuration.model import Incarnation
 from rokstad.configuration.register import Author
 from rokstad.configuration.replica_set import ReplicaSet
+from rokstad.configuration.versions import MAX_CLUSTER_VERSION
 from rokstad.delivery.schemas import decode_dictionaries, get_result_schema
 from rokstad.delivery.selection import Selection
 from rokstad.delivery.serving.service import DeliveryService
@@ -16,7 +17,7 @@ from rokstad.entries.writer import EntryWriter
 from rokstad.ownership.events import OwnedLink, OwnershipStarted, RecordsCommitted
 from rokstad.protocol.inventory import assign_addresses, group_by_link
 from rokstad.protocol.rates import Epoch
-from rokstad.protocol.records import LinkSummary
+from rokstad.protocol.records import LinkSummary, StateRecord
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from rokstad.series.view import SeriesView
 from rokstad.storage.store import Store
@@ -43,11 +44,12 @@ class EntryNode:
 
     def __init__(self, sensors, store=None):
         self.store, self.handlers, self.owned_links = store or Store(None), {}, {}
-        self.epoch_number = 0
+        self.epoch_number = self._state_count = 0
         links = group_by_link(assign_addresses(sensors))
         self.context = SimpleNamespace(
             name="node",
             transport=self,
+            may_delete_data=lambda: True,
             store=self.store,
             owners=dict.fromkeys(links, "node"),
             configuration=SimpleNamespace(
@@ -59,10 +61,11 @@ class EntryNode:
                 incarnation=Incarnation(),
                 max_age=60,
                 documents={},
+                cluster_version=MAX_CLUSTER_VERSION,
             ),
         )
         self.delivery = DeliveryService(self.context, self)
-        EntryHandlers(self.context, self, self.delivery)
+        self.entry_handlers = EntryHandlers(self.context, self, self.delivery)
         self.writer = EntryWriter(self.context, self.delivery)
         self.begin_epoch()
 
@@ -81,6 +84,14 @@ class EntryNode:
 
     def get_reachable_replicas(self, link):
         return {"node": True}
+
+    def has_reconciled_replicas(self, link):
+        return True
+
+    async def write_state(self, link, key, value):
+        self._state_count += 1
+        revision = self.epoch_number, self._state_count
+        await self.write_records(link, [StateRecord(key, revision, value)])
 
     async def refresh_statuses(self, links, *, includes_sensors):
         pass

@@ -27,9 +27,15 @@ from rokstad.errors import InvalidInputError, RokstadError
 from rokstad.node.backup_records import list_superseded_backups, record_backup_time
 from rokstad.node.control.configuration_store import ConfigurationStore, NodeConfigurationStore
 from rokstad.node.store_identities import find_highest_address
+from rokstad.series.part_deletion import PartFileCleaner
 from rokstad.storage.backup import MergeInventories, MergeReport, merge_store
 from rokstad.storage.errors import translate_os_errors
-from rokstad.storage.files import STORE_DIRECTORY, SUPERSEDED_DIRECTORY, block_deletions
+from rokstad.storage.files import (
+    ENTRIES_DIRECTORY,
+    STORE_DIRECTORY,
+    SUPERSEDED_DIRECTORY,
+    block_deletions,
+)
 from rokstad.storage.identities import (
     UNKNOWN_IDENTITY,
     IdentityTable,
@@ -82,6 +88,7 @@ def create_backup(
                     inventories=MergeInventories(inspect_chunk=find_highest_address),
                 )
     if not report.damage:
+        _delete_part_files(backup_directory / STORE_DIRECTORY)
         record_backup_time(settings.data_directory, start_time)
     return report
 
@@ -169,6 +176,13 @@ def mark_rejoining(node_directory: Path) -> None:
     # A running node holds the lock of the store.
     with closing(Store(_require_store(settings.data_directory))):
         NodeConfigurationStore(settings).save_disk_state(DiskState.REJOINING)
+
+
+def _delete_part_files(store_directory: Path) -> None:
+    if (store_directory / ENTRIES_DIRECTORY).exists():
+        with closing(Store(store_directory)) as store:
+            for link in store.get_links():
+                PartFileCleaner(store).clean_link(link)
 
 
 def _copy_node(

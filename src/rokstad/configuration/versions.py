@@ -21,7 +21,9 @@ from rokstad.errors import InvalidInputError, RokstadError
 # The first release that raises the minimum must also handle a configuration below it: a node exits
 # while its peers are older, and otherwise stores the minimum before it writes that version.
 MIN_CLUSTER_VERSION = 1
-MAX_CLUSTER_VERSION = 1
+MAX_CLUSTER_VERSION = 2
+# From this version on, parts of entries can have tombstones; see `series.part_deletion`.
+PART_DELETION_VERSION = 2
 
 _Text = Annotated[str, msgspec.Meta(max_length=255)]
 

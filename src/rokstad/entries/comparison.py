@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from rokstad.arrays import BoolArray
+from rokstad.arrays import BoolArray, IntArray
 from rokstad.entries.batches import create_duplicate_error
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from rokstad.series.entries import MAX_LISTED_CONFLICTS, Conflict, LoadResult
@@ -53,6 +53,23 @@ def compare_load(
     return result
 
 
+def find_stored_rows(sensor_id: str, written: Entries, stored: EntryReader) -> BoolArray:
+    """Return whether each row of `written`, which is not empty, equals any stored version."""
+    is_stored = np.zeros(written.seconds.size, np.bool_)
+    span = int(written.seconds[0]), int(written.seconds[-1]) + 1
+    for start, end, _ in stored.split_range(sensor_id, *span):
+        rows, is_equal = _match_versions(written, stored.read_versions(sensor_id, start, end))
+        is_stored[rows[is_equal]] = True
+    return is_stored
+
+
+def _match_versions(written: Entries, versions: Versions) -> tuple[IntArray, BoolArray]:
+    """Return a row of `written` for each of `versions`, and whether the two are equal."""
+    rows = written.seconds[:-1].searchsorted(versions.seconds)
+    is_same_second = written.seconds[rows] == versions.seconds
+    return rows, is_same_second & (written.values[rows] == versions.values)
+
+
 def _read_distinct(written: EntryReader, sensor_id: str, start: int, end: int) -> Entries:
     versions = written.read_versions(sensor_id, start, end)
     seconds, values, is_last = versions.seconds, versions.values, versions.find_last_rows()
@@ -63,10 +80,7 @@ def _read_distinct(written: EntryReader, sensor_id: str, start: int, end: int) -
 
 def _find_superseded(written: Entries, versions: Versions) -> BoolArray:
     """Return whether each row of `written` is among `versions`, but is not the current one."""
-    rows = written.seconds[:-1].searchsorted(versions.seconds)
-    is_equal = (written.seconds[rows] == versions.seconds) & (
-        written.values[rows] == versions.values
-    )
+    rows, is_equal = _match_versions(written, versions)
     is_superseded = np.zeros(written.seconds.size, np.bool_)
     is_superseded[rows[is_equal]] = True
     is_superseded[rows[is_equal & versions.find_current_rows()]] = False

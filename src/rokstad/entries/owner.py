@@ -6,67 +6,50 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
+from contextlib import suppress
+from itertools import filterfalse
 from weakref import WeakKeyDictionary
 
+import msgspec
+import structlog
 from msgspec.structs import replace
 
 from rokstad.configuration.register import Author
+from rokstad.configuration.versions import PART_DELETION_VERSION
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.owned import ServedLink
 from rokstad.delivery.serving.service import DeliveryService
+from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.entries import calls
 from rokstad.entries.comparison import compare_load
+from rokstad.entries.journal import Journal
+from rokstad.entries.trimming import trim_parts
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
 from rokstad.ownership.link_tasks import require_ownership
 from rokstad.protocol.inventory import has_radio
-from rokstad.protocol.records import (
-    ENTRY_PAGE_PREFIX,
-    ENTRY_PART_PREFIX,
-    Record,
-)
+from rokstad.protocol.records import ENTRY_PART_PREFIX, UNNAMED_PARTS_KEY, Record
 from rokstad.protocol.seconds import MIN_SECOND, format_time
+from rokstad.series import part_deletion
 from rokstad.series.entries import EntryVersion, LoadInfo, LoadResult
-from rokstad.series.entry_commits import HAS_ENTRIES_RECORD, Commit, Load, encode_page
+from rokstad.series.entry_commits import Commit, Load
 from rokstad.series.entry_index import EntryIndex
 from rokstad.series.entry_reader import EntryReader
+from rokstad.series.part_deletion import Candidates
 from rokstad.steps import Steps
-from rokstad.storage.entry_parts import Run, decode_part
+from rokstad.storage.entry_parts import Part, Run, decode_part
 from rokstad.storage.files import require_free_space
 
-# Each commit rewrites its page, so a page of this size takes no further one.
-_FULL_PAGE_BYTES = 16 << 10
-# A commit is one write, which must fit in a connection's buffer beside the live ones.
-_MAX_PAGE_BYTES = 4 << 20
+# A part becomes a candidate for deletion within this time.
+SWEEP_INTERVAL_SECONDS = 3600.0
 # The number of a node's writes of parts that are in progress at once.
 _STAGING_WRITE_COUNT = 2
 # A load leaves this much of the disk to the live readings: about a day of them.
 _RESERVED_BYTES = 1 << 30
 _OVERLAP_REASON = "the device's first sample has moved, and its readings hide the entries after it"
 
-
-@dataclass
-class _Page:
-    """The page to which an owner appends."""
-
-    key: str = field(default_factory=lambda: ENTRY_PAGE_PREFIX + secrets.token_hex(8))
-    recorded_at: float = field(default_factory=lambda: float(time.time()))
-    commits: list[Commit] = field(default_factory=list)
-    byte_count: int = 0
-
-
-@dataclass
-class _Journal:
-    """What one epoch of a link has written."""
-
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-    page: _Page = field(default_factory=_Page)
-    # The write of a page that timed out. It can still commit, so no other may precede it.
-    unconfirmed: list[Record] = field(default_factory=list)
-    # The parts whose write is in progress, or has timed out.
-    pending_keys: set[str] = field(default_factory=set)
+_logger = structlog.get_logger()
 
 
 class EntryHandlers:
@@ -75,9 +58,9 @@ class EntryHandlers:
     def __init__(
         self, context: NodeContext, data_plane: DataPlaneService, delivery: DeliveryService
     ) -> None:
-        self._store, self._data_plane = context.store, data_plane
+        self._context, self._store, self._data_plane = context, context.store, data_plane
         self._served, self._delivery = delivery.served, delivery
-        self._journals = WeakKeyDictionary[object, _Journal]()
+        self._journals = WeakKeyDictionary[object, Journal]()
         self._staging_slots = asyncio.Semaphore(_STAGING_WRITE_COUNT)
         self._served.commit_boundaries = self._commit_boundaries
         calls.STAGE.register_handler(context.transport, self._stage_parts)
@@ -85,23 +68,74 @@ class EntryHandlers:
         calls.LOADS.register_handler(context.transport, self._list_loads)
         calls.VERSIONS.register_handler(context.transport, self._list_versions)
 
-    def _get_journal(self, served: ServedLink) -> _Journal:
-        return self._journals.setdefault(served.entries, _Journal())
+    async def run(self) -> None:
+        """Delete the parts of refused and abandoned loads, until cancelled."""
+        while True:
+            await asyncio.sleep(SWEEP_INTERVAL_SECONDS)
+            for link in list(self._served.links):
+                with suppress(UnavailableError):
+                    await self.sweep_parts(link)
+
+    async def sweep_parts(self, link: str) -> None:
+        """Write the tombstones that are due, and the next candidates; see `part_deletion`."""
+        served, context = self._served.get_link(link), self._context
+        stored, journal = served.owned.view.stored, self._get_journal(served)
+        if (
+            context.configuration.cluster_version < PART_DELETION_VERSION
+            or not context.may_delete_data()
+            or not any(key.startswith(ENTRY_PART_PREFIX) for key in stored.chunks)
+        ):
+            return
+        async with journal.lock:
+            await self._confirm_journal(served, journal)
+            candidates, now = Candidates.from_summary(stored), int(time.time())
+            if candidates.is_waiting(now) or not self._data_plane.has_reconciled_replicas(link):
+                return
+            headers = [each for each in stored.chunks.values() if not each.is_tombstone]
+            unnamed = await self._delivery.large_query_workers.run_steps(
+                part_deletion.find_unnamed_parts(self._store, link, headers), lambda: None
+            )
+            if due := list(filter(candidates.includes_part, unnamed)):
+                tombstones: list[Record] = list(map(part_deletion.build_tombstone, due))
+                await self._write_records(served.owned, tombstones)
+                _logger.info("parts_deleted", link=link, part_count=len(due))
+            # Each candidate is now named, renewed or deleted, so the record can be replaced.
+            remaining = list(filterfalse(candidates.includes_part, unnamed))
+            if remaining or candidates.ends:
+                require_ownership(self._data_plane, served.owned)
+                value = msgspec.msgpack.encode(Candidates.from_headers(remaining, now))
+                await self._data_plane.write_state(link, UNNAMED_PARTS_KEY, value)
+
+    def _get_journal(self, served: ServedLink) -> Journal:
+        return self._journals.setdefault(served.entries, Journal())
 
     async def _stage_parts(self, request: calls.StageRequest) -> None:
         served = self._served.get_link(request.link)
+        if not served.owned.has_read_quorum:
+            # Its summary may lack a tombstone, which would outrank the first version of a part.
+            served = await self._served.confirm_link(request.link)
         _validate_runs(served, (run for part in request.parts for run in part.runs), ())
+        await self._store_parts(served, request.parts)
+
+    async def _store_parts(self, served: ServedLink, parts: list[Part]) -> None:
+        """Return once a majority has `parts`, in versions that no candidate's tombstone deletes."""
         if self._store.directory:
             require_free_space(self._store.directory, "the load", _RESERVED_BYTES)
         pending_keys = self._get_journal(served).pending_keys
         async with self._staging_slots:
-            if not pending_keys.isdisjoint(keys := {part.key for part in request.parts}):
+            if not pending_keys.isdisjoint(keys := {part.key for part in parts}):
                 # Writes commit in order, so this waits for the earlier attempt without a copy.
                 await self._write_records(served.owned, [])
-            stored = served.owned.view.stored.chunks
-            if parts := [part for part in request.parts if part.key not in stored]:
+            stored, chunks = served.owned.view.stored, list[Record]()
+            candidates = Candidates.from_summary(stored)
+            for part in parts:
+                if (header := stored.chunks.get(part.key)) is None:
+                    chunks.append(part.build_chunk())
+                elif header.is_tombstone or candidates.includes_part(header):
+                    chunks.append(part_deletion.build_renewal(header, part.build_chunk()))
+            if chunks:
                 pending_keys |= keys
-                await self._write_records(served.owned, [part.build_chunk() for part in parts])
+                await self._write_records(served.owned, chunks)
             pending_keys -= keys
 
     async def _list_loads(self, request: calls.ListRequest) -> list[tuple[int, LoadInfo]]:
@@ -155,20 +189,55 @@ class EntryHandlers:
                 result = reply.result
                 counts = result.new_count, result.unchanged_count, result.conflict_count
                 commit = replace(commit, counts=(result.row_count, *counts))
+                if commit.load.kind == "load" and result.unchanged_count:
+                    commit = await self._trim_commit(served, commit, stored)
+                await self._renew_candidates(served, commit)
                 await self._write_commit(served, journal, commit, stored.revision)
                 result.is_stored = True
             return reply
 
+    async def _trim_commit(self, served: ServedLink, commit: Commit, stored: EntryReader) -> Commit:
+        """Return the commit of a load without the rows that `stored` has, and stage its parts."""
+
+        def read_part(key: str) -> Part:
+            return commit.inline or self._read_part(served, key)
+
+        keys, runs = iter([commit.inline.key] if commit.inline else commit.parts), {}
+        workers = self._get_workers(is_staged=not commit.inline)
+        while parts := await workers.run_steps(trim_parts(keys, read_part, stored), lambda: None):
+            if commit.inline:
+                return replace(commit, inline=parts[0])
+            for part in parts:
+                await self._store_parts(served, [part])
+                runs[part.key] = part.runs
+        return replace(commit, parts=runs)
+
+    async def _renew_candidates(self, served: ServedLink, commit: Commit) -> None:
+        """The caller has the journal's lock, so no part of `commit` becomes a candidate later."""
+        stored = served.owned.view.stored
+        candidates = Candidates.from_summary(stored)
+        for header in map(stored.chunks.__getitem__, commit.parts):
+            if header.is_tombstone or candidates.includes_part(header):
+                workers = self._get_workers(is_staged=True)
+                part = await workers.run_function(self._read_part, served, header.key)
+                await self._store_parts(served, [part])
+
+    def _read_part(self, served: ServedLink, key: str) -> Part:
+        return decode_part(self._store.read_part(served.owned.link, key))
+
+    def _get_workers(self, *, is_staged: bool) -> WorkerPool:
+        return self._delivery.large_query_workers if is_staged else self._delivery.query_workers
+
     async def _write_commit(
-        self, served: ServedLink, journal: _Journal, commit: Commit, revision: int
+        self, served: ServedLink, journal: Journal, commit: Commit, revision: int
     ) -> None:
         epoch_number = served.owned.epoch.number
-        _append_commit(journal, replace(commit, epoch_number=epoch_number, revision=revision + 1))
+        journal.append_commit(replace(commit, epoch_number=epoch_number, revision=revision + 1))
         await self._confirm_journal(served, journal)
         if served.entries.revision <= revision:
             raise UnavailableError(f"link {served.owned.link!r} does not show its new commit")
 
-    async def _confirm_journal(self, served: ServedLink, journal: _Journal) -> None:
+    async def _confirm_journal(self, served: ServedLink, journal: Journal) -> None:
         """Return once the link's index has every commit, and the local store has its parts."""
         if journal.unconfirmed:
             await self._write_records(served.owned, journal.unconfirmed)
@@ -187,15 +256,18 @@ class EntryHandlers:
     ) -> tuple[Commit | None, calls.CommitReply]:
         link, load = request.link, request.load
         for key in request.keys:
-            if not key.startswith(ENTRY_PART_PREFIX) or key not in served.owned.view.stored.chunks:
-                raise InvalidInputError(f"link {link!r} has no staged part {key[:60]!r}")
-        is_staged = bool(request.keys)
-        workers = self._delivery.large_query_workers if is_staged else self._delivery.query_workers
+            header = served.owned.view.stored.chunks.get(key)
+            if not (key.startswith(ENTRY_PART_PREFIX) and header) or header.is_tombstone:
+                raise InvalidInputError(
+                    f"link {link!r} has no staged part {key[:60]!r}, or has deleted it because no "
+                    "commit followed within a day; repeat the load"
+                )
+        workers = self._get_workers(is_staged=(is_staged := bool(request.keys)))
 
         def read_runs() -> Steps[dict[str, list[Run]]]:
             parts = {part.key: part.runs for part in request.parts}
             for key in request.keys:
-                parts[key] = decode_part(self._store.read_part(link, key)).runs
+                parts[key] = self._read_part(served, key).runs
                 yield
             return parts
 
@@ -277,19 +349,6 @@ class EntryHandlers:
         reply.result.row_count = sum(each.row_count for each in runs)
         commit = Commit(request.load, withdrawn_load_id=load_id, withdrawn_run=run)
         return commit if reply.result.row_count else None, reply
-
-
-def _append_commit(journal: _Journal, commit: Commit) -> None:
-    page = journal.page if journal.page.byte_count < _FULL_PAGE_BYTES else _Page()
-    chunk = encode_page(page.key, page.recorded_at, [*page.commits, commit])
-    if len(chunk.payload) > _MAX_PAGE_BYTES:
-        raise InvalidInputError(
-            f"the load has {len(commit.list_runs()):,} runs on one link, whose list exceeds "
-            f"{_MAX_PAGE_BYTES} bytes; sort its rows by sensor, or split it"
-        )
-    page.commits.append(commit)
-    page.byte_count, journal.page = len(chunk.payload), page
-    journal.unconfirmed = [chunk, HAS_ENTRIES_RECORD]
 
 
 def _validate_runs(served: ServedLink, runs: Iterable[Run], dams: Collection[str]) -> None:

@@ -18,6 +18,7 @@ from rokstad.ownership.data_plane_service import DataPlaneService
 from rokstad.ownership.events import OwnedLink
 from rokstad.processes import run_concurrently
 from rokstad.series.entry_checkpoints import CheckpointUpdater
+from rokstad.series.part_deletion import PartFileCleaner
 from rokstad.series.stored import StoredSeries
 from rokstad.storage.archiver import Archiver
 from rokstad.storage.envelopes import OBSOLETE_ENVELOPES_KEY, plan_obsolescence
@@ -50,6 +51,7 @@ class MaintenanceService:
         self._data_plane = data_plane
         self._tier_copier = TierCopier(context, data_plane)
         self._checkpoints = CheckpointUpdater(context.store)
+        self._part_file_cleaner = PartFileCleaner(context.store)
         self._has_pass_failed = False
         context.health_checks["archive"] = self._check_archive
         PREVIEW_RETENTION.register_handler(context.transport, self._preview_retention)
@@ -93,12 +95,14 @@ class MaintenanceService:
                 await asyncio.sleep(_PASS_INTERVAL_SECONDS)
 
     def _merge_entries(self) -> bool:
-        """Merge a batch of each link's entries, and return whether there was any."""
+        """Merge a batch of each link's entries and delete parts. Return whether it merged any."""
         has_merged = False
         for link in self._context.store.get_links():
             # A replica that is being repaired can have a commit without its parts.
             with self.archiver.isolate_failure(link), suppress(StorageError):
                 has_merged |= self._checkpoints.merge_batch(link)
+            with self.archiver.isolate_failure(link):
+                self._part_file_cleaner.clean_link(link)
         return has_merged
 
     async def _readdress_links(self, executor: ThreadPoolExecutor) -> None:

@@ -59,11 +59,11 @@ def create_services(context: NodeContext, launcher: WorkerLauncher) -> list[Serv
     """Return the services that run beside the control plane."""
     data_plane = DataPlaneService(context, launcher)
     delivery = DeliveryService(context, data_plane)
-    EntryHandlers(context, data_plane, delivery)
     monitoring, routers = create_monitoring(context, data_plane, delivery)
     return [
         data_plane,
         delivery,
+        EntryHandlers(context, data_plane, delivery),
         RecoveryService(context, delivery.served),
         SealService(context, data_plane, delivery.served),
         MaintenanceService(context, data_plane),

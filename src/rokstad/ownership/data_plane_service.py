@@ -114,6 +114,10 @@ class DataPlaneService:
         owner = self._plane.get_owner(link)
         return owner.writer.get_reachable_replicas() if owner else {}
 
+    def has_reconciled_replicas(self, link: str) -> bool:
+        """Return whether every replica has recovered, and holds no record that is not durable."""
+        return self._get_owner(link).writer.has_reconciled_replicas()
+
     def get_restore_progress(self, link: str) -> RestoreProgress:
         return self._get_owner(link).publisher.restore
 

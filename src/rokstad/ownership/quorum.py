@@ -149,6 +149,11 @@ class QuorumWriter:
     def is_reconciled(self, node: str) -> bool:
         return self._peers[node].is_reconciled
 
+    def has_reconciled_replicas(self) -> bool:
+        """Return whether every replica is reachable and reconciled."""
+        reconciled = filter(self.is_reconciled, self.get_reachable_replicas())
+        return set(reconciled).issuperset(self._context.replica_set.nodes)
+
     def has_read_quorum(self, heartbeat_sequence: int = 0, *, needs_newcomer: bool = False) -> bool:
         """Return whether a reachable, reconciled quorum has answered this or a later heartbeat.
 

@@ -21,6 +21,8 @@ ENTRY_PART_PREFIX, ENTRY_PAGE_PREFIX = ENTRY_KEY_PREFIX + "part/", ENTRY_KEY_PRE
 # An empty state record that is written with a link's commits of entries. A restore brings it back
 # first, so it shows that the entries are incomplete until the restore has ended.
 HAS_ENTRIES_KEY = ENTRY_KEY_PREFIX + "mark/1"
+# The state record with `series.part_deletion.Candidates`.
+UNNAMED_PARTS_KEY = ENTRY_KEY_PREFIX + "unnamed/1"
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -184,6 +186,11 @@ class ChunkHeader(_Record, frozen=True):
     def has_readings(self) -> bool:
         """Whether it is a part of `storage.entry_parts` or a page of `series.entry_commits`."""
         return self.key.startswith(ENTRY_KEY_PREFIX)
+
+    @property
+    def is_tombstone(self) -> bool:
+        """Whether it is the version of a part that `series.part_deletion` has deleted."""
+        return self.start == self.end and self.key.startswith(ENTRY_PART_PREFIX)
 
     def is_expired(self, horizon: int) -> bool:
         """Return whether every entry precedes the retention `horizon` by both clocks."""

@@ -16,7 +16,7 @@ import pyarrow as pa
 from msgspec.structs import asdict, replace
 
 from rokstad.arrays import FloatArray, IntArray
-from rokstad.protocol.records import ENTRY_PAGE_PREFIX, ChunkHeader
+from rokstad.protocol.records import ENTRY_PAGE_PREFIX, ChunkHeader, LogChunk
 from rokstad.series.entry_commits import Commit, decode_page
 from rokstad.storage.chunk_index import decode_headers
 from rokstad.storage.columns import decode_columns, encode_columns
@@ -84,10 +84,15 @@ def count_page_commits(pages: Iterable[ChunkHeader]) -> dict[str, int]:
 
 def read_page(store: Store, link: str, key: str, commit_count: int) -> list[Commit]:
     """Return at least `commit_count` commits of a page, or raise `StorageError`."""
+    return decode_page(read_page_chunk(store, link, key, commit_count))
+
+
+def read_page_chunk(store: Store, link: str, key: str, commit_count: int) -> LogChunk:
+    """Like `read_page`, without decoding it."""
     chunks = store.read_chunks(link, [key])
     if not chunks or chunks[0].header.end < commit_count:
         raise StorageError(f"a replica of link {link!r} is repairing its copy of the entries")
-    return decode_page(chunks[0])
+    return chunks[0]
 
 
 def read_block(store: Store, link: str, block: MergedBlock) -> MergedRows:

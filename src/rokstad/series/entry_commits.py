@@ -90,5 +90,22 @@ def encode_page(key: str, recorded_at: float, commits: Sequence[Commit]) -> LogC
 
 def decode_page(chunk: LogChunk) -> list[Commit]:
     """Return the commits of a result of `encode_page`."""
+    return msgspec.msgpack.decode(_decompress_page(chunk), type=list[Commit])
+
+
+class _CommitParts(msgspec.Struct, array_like=True, gc=False):
+    """The first fields of a `Commit`."""
+
+    load: msgspec.Raw
+    parts: dict[str, msgspec.Raw] = {}
+
+
+def list_part_keys(chunk: LogChunk) -> list[str]:
+    """Return the keys of the parts that a page names, without decoding their runs."""
+    commits = msgspec.msgpack.decode(_decompress_page(chunk), type=list[_CommitParts])
+    return [key for commit in commits for key in commit.parts]
+
+
+def _decompress_page(chunk: LogChunk) -> pa.Buffer:
     _, byte_count, data = msgspec.msgpack.decode(chunk.payload, type=tuple[Literal[1], int, bytes])
-    return msgspec.msgpack.decode(_codec.decompress(data, byte_count), type=list[Commit])
+    return _codec.decompress(data, byte_count)

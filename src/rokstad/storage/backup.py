@@ -439,7 +439,10 @@ def _merge_log(
                     unpacked = list(unpack_records([entry.batch]))
                     records.setdefault(entry.link, []).extend(unpacked)
                 elif isinstance(entry, ChunkEntry):
-                    if find_missing_chunks(get_summary(entry.link), [entry.chunk.header]):
+                    summary, header = get_summary(entry.link), entry.chunk.header
+                    # A commit of the source can name a part that the destination has deleted.
+                    is_deleted = summary.chunks.get(header.key, header).is_tombstone
+                    if find_missing_chunks(summary, [header]) or is_deleted > header.is_tombstone:
                         chunk_entries.append(entry)
                 else:
                     listed = entry.list_records()

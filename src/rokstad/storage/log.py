@@ -203,9 +203,13 @@ class RecordLog:
         """Return `ChunkIndex.periods`. It is the same object for as long as it is unchanged."""
         return self._get_chunk_index(link).periods
 
+    def find_chunk_row(self, link: str, key: str) -> ChunkRow | None:
+        with self._index_lock:
+            return self._get_chunk_index(link).find_row(key)
+
     def read_chunk(self, link: str, key: str) -> LogChunk | None:
         """Return a chunk, or None. Raises `DamagedDataError` after unindexing a damaged one."""
-        while row := self._find_chunk_row(link, key):
+        while row := self.find_chunk_row(link, key):
             for value in self.database.read_values([row[0]]):
                 match decode_entry(value):
                     case (_, ChunkEntry(chunk=chunk)) if chunk.header == row[1]:
@@ -274,10 +278,6 @@ class RecordLog:
 
     def _get_chunk_index(self, link: str) -> ChunkIndex:
         return self._chunk_indexes.get(link) or ChunkIndex()
-
-    def _find_chunk_row(self, link: str, key: str) -> ChunkRow | None:
-        with self._index_lock:
-            return self._get_chunk_index(link).find_row(key)
 
     def _release_rows(self, link: str, hour: int | None, row_ids: Container[int]) -> int:
         """Release the indexed entries among `row_ids`, and return their number."""

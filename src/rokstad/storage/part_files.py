@@ -1,7 +1,7 @@
 """The payloads of the parts of `storage.entry_parts`, as immutable files.
 
 The log has only their headers, so that neither a start nor a backup reads them with it. A file is
-synced before its header.
+synced before its header. A tombstone has no file, and `series.part_deletion` deletes the part's.
 """
 
 import functools
@@ -33,13 +33,16 @@ class PartFiles:
         """Sync the file of a part, and return what the log stores of `chunk`."""
         if (path := self._find_path(link, chunk.header.key)) is None:
             return chunk
-        with translate_os_errors():
-            write_private_file(path, encode_document(_VERSION, chunk))
+        if not chunk.header.is_tombstone:
+            with translate_os_errors():
+                write_private_file(path, encode_document(_VERSION, chunk))
         return LogChunk(chunk.header, b"")
 
     def load_payload(self, link: str, logged: LogChunk) -> LogChunk:
         """Invert `save_payload`, or raise `DamagedDataError`."""
-        return self.read_file(link, logged.header.key) or logged
+        saved = None if logged.header.is_tombstone else self.read_file(link, logged.header.key)
+        # The file can have been written for another version of the same rows.
+        return LogChunk(logged.header, saved.payload) if saved else logged
 
     def read_file(self, link: str, key: str) -> LogChunk | None:
         """Return a chunk, or None if no file can have it. Raise `DamagedDataError`."""
@@ -51,7 +54,18 @@ class PartFiles:
 
     def is_missing(self, link: str, header: ChunkHeader) -> bool:
         """Return whether `header` is that of a part without a file."""
-        return (path := self._find_path(link, header.key)) is not None and not path.exists()
+        path = None if header.is_tombstone else self._find_path(link, header.key)
+        return path is not None and not path.exists()
+
+    def list_keys(self, link: str) -> set[str]:
+        """Return the keys of the parts that have a file."""
+        paths = self._get_directory(link).glob("*.part") if self._store_directory else ()
+        return {ENTRY_PART_PREFIX + path.stem for path in paths}
+
+    def delete_file(self, link: str, key: str) -> None:
+        if path := self._find_path(link, key):
+            with translate_os_errors():
+                path.unlink(missing_ok=True)
 
     def detach_link(self, link: str) -> None:
         """Move the link's files to the directory that the archiver deletes."""

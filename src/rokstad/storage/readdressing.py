@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from rokstad.protocol.records import (
     HAS_ENTRIES_KEY,
+    UNNAMED_PARTS_KEY,
     Branch,
     LinkSummary,
     LogChunk,
@@ -52,7 +53,7 @@ from rokstad.storage.summary import (
 # Returns the highest address to which an entry of a chunk refers, or -1.
 ChunkInspector = Callable[[LogChunk], int]
 # The keys of the states that contain no address.
-_LINK_STATE_KEYS = {HORIZON_KEY, HAS_ENTRIES_KEY}
+_LINK_STATE_KEYS = {HORIZON_KEY, HAS_ENTRIES_KEY, UNNAMED_PARTS_KEY}
 
 
 def identify_addresses(store: Store, inventory: IdentityMap) -> None:

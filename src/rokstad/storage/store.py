@@ -15,6 +15,7 @@ from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import NO_EPOCH, Epoch
 from rokstad.protocol.records import (
     Block,
+    ChunkHeader,
     LinkSummary,
     LogChunk,
     Record,
@@ -307,8 +308,20 @@ class Store:
             if chunk := self.log.part_files.read_file(link, key):
                 return chunk.payload
         for chunk in self.read_chunks(link, [key]):
-            return chunk.payload
+            if not chunk.header.is_tombstone:
+                return chunk.payload
         raise StorageError(f"a replica of link {link!r} is repairing its copy of the entries")
+
+    def delete_part_files(self, link: str, tombstones: Sequence[ChunkHeader]) -> None:
+        """Delete the files of the parts that still have `tombstones`, unless a backup reads."""
+        # A backup would report an obsolete row of a part without a file as damage.
+        while self.delete_released_entries():
+            pass
+        with translate_os_errors(), acquire_deletion_lock(self.directory) as is_acquired:
+            for header in tombstones if is_acquired else ():
+                with self._write_lock:
+                    if (row := self.log.find_chunk_row(link, header.key)) and row[1] == header:
+                        self.log.part_files.delete_file(link, header.key)
 
     def merge_summaries(self) -> None:
         """Merge the summaries that have many new entries, so that no write has to."""

@@ -27,8 +27,9 @@ from rokstad.errors import UnavailableError
 from rokstad.net.calls import Call
 from rokstad.node import backup_calls as calls
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.records import Block
+from rokstad.protocol.records import ENTRY_PAGE_PREFIX, Block
 from rokstad.replication.messages import MAX_REQUEST_CHUNKS, MAX_REQUEST_RANGES
+from rokstad.series.entry_commits import decode_page, encode_page
 from rokstad.storage.catalog import derive_directory_name
 from rokstad.storage.checksums import encode_document
 from rokstad.storage.coverage import HOUR_SECONDS
@@ -217,11 +218,8 @@ class PeriodBackup:
 
     async def _copy_chunks(self, version: PeriodVersion) -> None:
         chunks = {chunk.header.key: chunk for chunk in self._content.chunks}
-        keys = [
-            header.key
-            for header in version.period.decode_chunks()
-            if header.key not in chunks or chunks[header.key].header.end < header.end
-        ]
+        ends = {header.key: header.end for header in version.period.decode_chunks()}
+        keys = [key for key in ends if key not in chunks or chunks[key].header.end < ends[key]]
         for offset in range(0, len(keys), MAX_REQUEST_CHUNKS):
             requested = keys[offset : offset + MAX_REQUEST_CHUNKS]
             request = calls.RecordsRequest(self._source.view, [], requested)
@@ -229,7 +227,12 @@ class PeriodBackup:
             reply = await self._source.send_request(calls.READ_RECORDS, node, request)
             if len(reply.chunks) < len(requested):
                 raise UnavailableError(f"{node} no longer has a chunk that it reported")
-            chunks |= {chunk.header.key: chunk for chunk in reply.chunks}
+            for chunk in reply.chunks:
+                key, recorded_at = chunk.header.key, chunk.header.recorded[0]
+                if key.startswith(ENTRY_PAGE_PREFIX) and chunk.header.end > ends[key]:
+                    # A commit after the report can name parts that the report lacks.
+                    chunk = encode_page(key, recorded_at, decode_page(chunk)[: ends[key]])
+                chunks[key] = chunk
         self._content.chunks = list(chunks.values())
 
     async def _copy_unsealed_hours(self) -> None:
