@@ -11,7 +11,7 @@ from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import quantize_values
 from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol.beacon import RateCommand
-from rokstad.protocol.grants import STREAM_KINDS
+from rokstad.protocol.grants import STREAM_KINDS, GrantKind
 from rokstad.protocol.link import Packet
 from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import Epoch
@@ -315,3 +315,15 @@ def test_device_of_another_installation_is_neither_stored_nor_acknowledged(chang
     rival = Rival(run, **changes)
     assert (run.run_to_completion().ages >= 0).all()
     assert rival.sensor.settings.acknowledged_until is None
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_device_with_another_key_does_not_suspend_a_stopped_sensor(seed):
+    run = LinkRun(create_values(3, 40), max_age=6, seed=seed, start=START + seed)
+    rival = Rival(run, sensor_key=random.Random(seed).randbytes(32))
+    assert (run.run_to_completion(timeout_seconds=30).ages >= 0).all()
+    run.run_until(400)
+    assert rival.sensor.settings.acknowledged_until is None
+    # Each stream report suspends the sensor, and is due once in four block lengths.
+    kinds = [grant.terms.kind for each in run.beacons for grant in each.grants]
+    assert kinds.count(GrantKind.STREAM_REPORT) <= 400 // (4 * run.grid.block_length) + 2

@@ -169,6 +169,8 @@ class Refusal(enum.Enum):
     SECOND_DEVICE = enum.auto()
     # A device has asked to be identified, by its presence byte or a claim.
     UNKNOWN_DEVICE = enum.auto()
+    # The device that has asked lacks the key of the address, whose own device is known.
+    FOREIGN_DEVICE = enum.auto()
     # It may come from a device that has just restarted.
     WRONG_ALERT = enum.auto()
 

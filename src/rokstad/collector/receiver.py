@@ -257,7 +257,10 @@ class Receiver:
             Mode.SELF_CONTAINED, terms.tag_bits, expected, tag
         ):
             return event
-        return events.PacketRefused(grant.address, Refusal.WRONG_TAG)
+        # An admitted device answers no stream report, so this says nothing about the sensor.
+        is_foreign = terms.kind == GrantKind.STREAM_REPORT and stream_id and not grant.offset
+        reason = Refusal.FOREIGN_DEVICE if is_foreign else Refusal.WRONG_TAG
+        return events.PacketRefused(grant.address, reason)
 
     def _match_rate(self, address: int, payload: bytes) -> Rate | None:
         """Return the current rate whose version bit `payload` has."""

@@ -63,6 +63,8 @@ _SPARE_CREDIT_SHARE = 0.4
 _RETIREMENT_SECONDS = 72 * 3600
 # A stream report is granted this many times for a device that has asked to be identified.
 _STREAM_ATTEMPTS = 11
+# A device with another key asks forever, so it is asked once in this many block lengths.
+_FOREIGN_DEVICE_BLOCKS = 4
 # The share of the airtime in which each need goes before the frontier's blocks.
 _SHARES = {
     Need.ALERT_ACKNOWLEDGEMENT: 1.0,
@@ -304,15 +306,23 @@ class Scheduler:
                 if row.wrong_tag_count > 1:
                     row.needed_report = row.needed_report or GrantKind.IDENTITY_REPORT
             case events.PacketRefused(reason=events.Refusal.UNKNOWN_DEVICE):
-                if not (row := rows[event.address]).is_identifying:
-                    self.request_stream(row.address, 0)
+                self._start_inquiry(row := rows[event.address], _STREAM_ATTEMPTS)
             case events.PacketRefused(reason=events.Refusal.WRONG_ALERT):
-                if not (row := rows[event.address]).is_identifying:
-                    row.stream_attempts = 1
+                self._start_inquiry(row := rows[event.address], 1)
+            case events.PacketRefused(reason=events.Refusal.FOREIGN_DEVICE):
+                # It has reported, so the sensor's admission displaces it.
+                row = rows[event.address]
+                row.stream_attempts, row.needs_admission = 0, True
+                row.inquiry_second = self._second + _FOREIGN_DEVICE_BLOCKS * self._grid.block_length
             case _:
                 row = rows[event.address]
         row.update_blocks()
         self.table.changed.add(row.address)
+
+    def _start_inquiry(self, row: SensorRow, attempt_count: int) -> None:
+        """Ask for a stream report, which suspends the sensor's blocks and acknowledgements."""
+        if not row.is_identifying and self._second >= row.inquiry_second:
+            row.stream_depth, row.stream_attempts = 0, attempt_count
 
     def lacks_predecessor(self, block: BlockId) -> bool:
         """Return whether a neighbour's block that ends just before `block` is still expected."""

@@ -120,6 +120,8 @@ class SensorRow:
     needed_report: GrantKind | None = None
     # The depth of the stream report that is needed.
     stream_depth: int = 0
+    # Unauthenticated requests for a stream report are ignored before this second.
+    inquiry_second: int = -UNBOUNDED
     # When the device reported a new stream. One that `is_restarting` has sent only a restart
     # report, and no block until the admission.
     reported_second: int | None = None
