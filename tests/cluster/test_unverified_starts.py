@@ -97,12 +97,16 @@ def test_stream_waits_for_the_readings_of_an_earlier_flash(cluster, is_disk_empt
     assert plan_stream_starts(cluster) == expected_starts and not has_wait(cluster)
 
 
-def test_new_sensor_is_streamed_once_a_majority_has_recovered(cluster):
+@pytest.mark.parametrize("has_new_gateway", [False, True])
+def test_new_sensor_is_streamed_once_a_majority_has_recovered(cluster, has_new_gateway):
     """The owner cannot tell this restart from a rollback that hides an earlier flash."""
     cluster.site.fields[LINK].devices[0].reboot(START_SECOND + 80)
     cluster.run_for(40)
     assert 0 not in cluster.get_owned_link().summary.series_starts
     cluster.kill_nodes("ABC")
+    if has_new_gateway:
+        cluster.site.witness_files.clear()
+        restart_gateway(cluster)
     cluster.start_nodes("BC")
     cluster.run_for(160)
     assert not cluster.get_owned_link().has_read_quorum
