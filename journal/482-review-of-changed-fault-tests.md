@@ -65,4 +65,6 @@ The negotiation is right for adjacent releases. These were found by reading, and
 `69e50409` caps a simulated tick at 14 s, since the cost model gave one 19.7 s and the worker was restarted as hung, as documented.
 Another reviewer found the test no weaker: the cap applies to 2 of its 149 ticks and to no other test, and the test fails if every offer is accepted.
 But it has only 2 offers, and had none at `841555a1`. With `byte_seconds = 0.005` it would have 195, and need no cap.
-That reviewer also read `72d022be` and `c6bf32a0`, which only tighten checks.
+The test now has that value and no cap, and requires 20 offers.
+A third review found that `d2321eeb` had dropped the case of a new gateway from `test_unverified_starts.py`; it is back. It found the changes of `benchmarks/fleet/{deployment,load}.py` as strict.
+The second reviewer also read `72d022be` and `c6bf32a0`, which only tighten checks.

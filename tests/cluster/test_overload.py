@@ -3,6 +3,7 @@
 from collections import Counter
 from contextlib import contextmanager
 from itertools import cycle, product
+from unittest.mock import Mock
 
 import pytest
 
@@ -303,9 +304,11 @@ def test_no_link_moves_while_every_node_is_overloaded():
         cluster.coordinator.owners.update(owners)
         cluster.run_for(30)
         for node in cluster.nodes.values():
-            node.workers.byte_seconds = 0.01
+            node.workers.byte_seconds = 0.005
+            node.plane.accept_link = Mock(wraps=node.plane.accept_link)
         cluster.run_for(60)
         assert all(node.workers.busy_seconds > 30 for node in cluster.nodes.values())
+        assert sum(node.plane.accept_link.call_count for node in cluster.nodes.values()) >= 20
         assert cluster.coordinator.owners == owners
         for node in cluster.nodes.values():
             node.workers.byte_seconds = 0.0

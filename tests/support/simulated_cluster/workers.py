@@ -9,8 +9,6 @@ from tests.support.simulated_cluster.scheduler import Process
 
 # A grant has three bytes, and takes as long to plan as its answer of 30 takes to decode.
 _BEACON_COST_FACTOR = 10
-# A tick of 15 s counts as a hang, which `WorkerHang` simulates. A slow worker stays below that.
-_MAX_TICK_SECONDS = 14.0
 
 
 class WorkerCrash(BaseException):
@@ -80,8 +78,7 @@ class SimulatedWorkers:
             return 0.0
         beacons = messages.RESULT_DECODER.decode(result).beacons[:1]
         packets = [*request.tick.arrivals, *beacons * _BEACON_COST_FACTOR]
-        byte_count = sum(len(packet.payload) for packet in packets)
-        return min(self.byte_seconds * byte_count, _MAX_TICK_SECONDS)
+        return self.byte_seconds * sum(len(packet.payload) for packet in packets)
 
     def _end_worker(self, worker_id: int) -> None:
         self.hosts.pop(worker_id, None)
