@@ -1,7 +1,7 @@
 # Takeover, handback and upload
 
 ## Problem
-[301](301-backhaul-outage.md) decided to run the collector at the dam during an outage. It left open who transmits, and how the readings reach the cluster. The results are in [docs/edge.md](../docs/edge.md#measurements).
+[301](301-backhaul-outage.md) decided to run the collector at the dam during an outage. It left open who transmits, and how the readings reach the cluster. The results are in [docs/edge.md](../docs/benchmarks.md#edge-collector).
 
 ## Decisions
 | Question | Decision | Rejected, and why |

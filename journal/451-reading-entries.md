@@ -30,4 +30,4 @@ Radio rows are ordered by hour, then by sensor, because the archive stores them 
 - Nothing merges loads. A sensor's query costs 0.3 ms per load that has it. The reader caches a window of each load, so that a page's sensors share the decoding. After ten years of daily files of 167 sensors, one sensor takes 0.9 s and all of them monthly 19 s (at a load of 100), against 1.3 s after one load. The fix is a commit that replaces old runs by sorted parts, and keeps the old commits for the audit.
 - Commits of up to 1,024 rows are indexed in memory, at 48 bytes per row besides the commit. 26,000 single entries were 79 chunks, and 0.45 s to index after a failover. By arithmetic, hourly writes of 167 sensors would take gigabytes after ten years, and the same fix applies.
 
-[docs/entries.md](../docs/entries.md#measurements) has the figures of real nodes.
+[docs/entries.md](../docs/benchmarks.md#loads-and-formulas) has the figures of real nodes.

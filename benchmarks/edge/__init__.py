@@ -1,1 +1,1 @@
-"""Measurements of the edge collector. docs/edge.md has the results."""
+"""Measurements of the edge collector. docs/benchmarks.md has the results."""

@@ -60,7 +60,7 @@ def list_notifications(webhook: WebhookServer) -> list[Notification]:
 
 
 def _has_sequence(event: dict) -> bool:
-    """Return false for the events whose `sequence` has no meaning, by docs/alarms.md."""
+    """Return false for the events whose `sequence` has no meaning, by docs/reference/feeds.md."""
     is_outage = event["alarm"]["condition"] == "link_unavailable"
     return event["type"] != "reminder" and not (
         is_outage and event["type"] in ("raised", "cleared")

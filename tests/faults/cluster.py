@@ -34,7 +34,7 @@ class Cluster:
         self.history = history
         self.processes = Processes(run_directory / "logs")
         self.network = Network(NODES, self.processes.get_process_ids)
-        # docs/storage.md allows a node to exit once when it finds an invalid SQLite structure.
+        # docs/architecture.md allows a node to exit once on an invalid SQLite structure.
         self.corrupted_nodes: set[str] = set()
         # By node, the name and the digest of each file that a fault has corrupted.
         self.corrupted_files: dict[str, set[tuple[str, bytes]]] = {node: set() for node in NODES}

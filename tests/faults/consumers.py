@@ -111,7 +111,7 @@ class Consumers:
                             break
 
     def _follow_feed(self, messages: list[tuple[str, dict]]) -> None:
-        """Record the MQTT feed without its repeats, by the rule in docs/integrations.md."""
+        """Record the MQTT feed without its repeats, by the rule in docs/reference/feeds.md."""
         workload = self._history.workload
         stream = Stream("MQTT feed", workload.get_sensors(None))
         self._history.streams.append(stream)

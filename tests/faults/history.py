@@ -13,7 +13,7 @@ import numpy as np
 from tests.support.entry_history import EntryHistory
 
 ERROR_BOUND = 0.05
-# One of the values that docs/reference/api.md calls invalid.
+# One of the values that docs/readings.md calls invalid.
 ERROR_CODE = -7999.0
 # A real device's value is its index times this, plus the second at which it was sampled.
 DEVICE_VALUE_RANGE = 100_000
@@ -245,7 +245,7 @@ class History:
     # The alarm events that a webhook received, in the order of their arrival.
     notifications: list[Notification] = field(default_factory=list)
     # Indices of the notifications that arrived during a fault which combines a disk rollback with
-    # unreachable replicas. docs/alarms.md allows an owner to lose these events and log others.
+    # unreachable replicas. docs/guarantees.md lets an owner lose these events and log others.
     revertible_notifications: set[int] = field(default_factory=set)
     # The number of notifications at the start of each fault.
     fault_start_indices: list[int] = field(default_factory=list)

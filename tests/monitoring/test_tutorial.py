@@ -61,6 +61,7 @@ def test_logger_file_becomes_a_plot_with_a_limit(tmp_path, monkeypatch, source):
     expected = compute_levels(text)
     assert min(expected.values()) < 1 < max(expected.values())
     monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("ROKSTAD_CLUSTER", "cluster")
     Path("well.dat").write_text(text)
     with (
         start_cluster(tmp_path / "cluster", [SensorInfo("a", "dam-00", "x", "strain")]) as cluster,

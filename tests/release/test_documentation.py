@@ -9,7 +9,9 @@ from typer.main import get_command
 from rokstad.cli.main import app
 
 ROOT = Path(__file__).parents[2]
-PAGES = [ROOT / "README.md", ROOT / "CHANGELOG.md", *sorted(ROOT.glob("docs/**/*.md"))]
+PAGES = sorted(
+    page for pattern in ("*.md", "docs/**/*.md", "examples/**/*.md") for page in ROOT.glob(pattern)
+)
 
 
 def list_anchors(path):
@@ -41,7 +43,8 @@ def test_every_relative_link_resolves():
     assert links and [link for link in links if not is_resolved(*link)] == []
 
 
-def test_every_documented_command_and_option_exists():
+def test_every_documented_command_and_option_exists(monkeypatch):
+    monkeypatch.setenv("ROKSTAD_CLUSTER", "cluster")
     root = get_command(app)
     for line in list_commands():
         command, arguments = root, shlex.split(line)

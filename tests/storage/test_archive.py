@@ -129,7 +129,7 @@ def test_documented_duckdb_view_returns_the_readings(store, tmp_path, monkeypatc
     write_symbols(store, np.array(symbols))
     run_maintenance(store, sensors=sensors)
     (tmp_path / "archive").symlink_to(store.directory / "archive")
-    manual = (Path(__file__).parents[2] / "docs" / "storage.md").read_text()
+    manual = (Path(__file__).parents[2] / "docs" / "formats.md").read_text()
     monkeypatch.chdir(tmp_path)
     with duckdb.connect() as connection:
         for statement in re.findall(r"```sql\n(.*?)```", manual, re.DOTALL):

@@ -1,4 +1,4 @@
-"""The commands that replace keys and certificates. docs/keys.md describes the procedures."""
+"""The commands that replace keys and certificates. docs/security.md has the procedures."""
 
 from typing import Annotated
 

@@ -1,4 +1,4 @@
-"""The scheduler: it decides who transmits when. `docs/scheduler.md` says why it is stable."""
+"""The scheduler: it decides who transmits when. docs/architecture.md says why it is stable."""
 
 import heapq
 import math

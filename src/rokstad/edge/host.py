@@ -1,4 +1,4 @@
-"""An edge collector without I/O, apart from its spool. docs/edge.md explains the protocol."""
+"""An edge collector without I/O, apart from its spool. docs/architecture.md has its rules."""
 
 import math
 import random

@@ -2,7 +2,7 @@
 
 A driver passes in frames, the time, the configuration and completed disk operations. After any of
 these it calls `drain_output` and performs the result. It also drives the runtime's `WorkerPool`.
-docs/replication.md explains the protocol.
+docs/architecture.md explains the protocol.
 """
 
 from collections.abc import Mapping, Sequence

@@ -21,7 +21,7 @@ _CLOCK_JUMPS_SECONDS = (-3600.0, -30.0, 30.0, 3600.0, 2e9, -2e9)
 
 
 class FaultInjector:
-    """Overlaps faults without limit, except for the disk conditions of docs/replication.md."""
+    """Overlaps faults without limit, except for the disk conditions of docs/guarantees.md."""
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self._cluster = cluster
