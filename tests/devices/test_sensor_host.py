@@ -170,16 +170,17 @@ def test_a_gateway_time_that_no_node_verified_is_not_adopted(healthy_seconds, er
     assert set(link.collect_states()) == {"ok"}
 
 
-def test_a_jump_of_the_sensor_clock_writes_no_future_timestamp():
-    link = VirtualLink()
+@pytest.mark.parametrize("seed", range(4))
+def test_a_jump_of_the_sensor_clock_writes_no_future_timestamp(seed):
+    link = VirtualLink(seed)
     link.run_seconds(20)
     link.sensor_offset_us += DAY * MICROSECONDS
     link.run_seconds(20)
-    # The second of the jump is sampled twice, and keeps its first sample.
+    # Depending on its phase, the second of the jump is sampled twice, and keeps its first sample.
     states = link.collect_states()
-    assert states.count("ok") + states.count("uncertain") == len(link.samples) - 1
-    # A shorter jump, which leaves no gap, may precede the samples before the next anchor.
-    assert states.count("uncertain") <= 2
+    assert states.count("ok") + states.count("uncertain") >= len(link.samples) - 1
+    # A shorter jump, which leaves no gap, may precede two more samples before the next anchor.
+    assert states.count("ok") >= len(link.samples) - 3
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -51,6 +51,7 @@ class Downlink(msgspec.Struct, frozen=True):
 class TimeReply(msgspec.Struct, frozen=True):
     """The current link time, and the link time at which the last vote on it began."""
 
+    # That of the subscription, or its complement if another address has sent the same.
     nonce: int
     link_us: int
     verified_us: int

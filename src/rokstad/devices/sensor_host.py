@@ -38,6 +38,8 @@ _MAX_SUBSCRIPTION_DELAY_US = 50_000
 # A subscription is repeated at this interval, until it has a reply or the timeout.
 _RETRY_INTERVAL_US = 100_000
 _REPLY_TIMEOUT_US = 400_000
+# The nonces of one round trip, which exceed the number of its subscriptions.
+_NONCES_PER_ROUND_TRIP = 8
 
 
 class SensorHost:
@@ -68,6 +70,8 @@ class SensorHost:
         # The times of the newest round trip's first and last subscription, and of each by nonce.
         self._first_sent_us = self._last_sent_us = now_us
         self._sent_times_us: dict[int, int] = {}
+        # Nonces are counted, so that a clone of this process repeats them at the gateway.
+        self._first_nonce = rng.getrandbits(62)
         self._measurement: Measurement | None = None
         self._has_input, self._is_verified = True, False
 
@@ -100,9 +104,10 @@ class SensorHost:
             return []
         if self._first_sent_us < self._get_due_time():
             self._first_sent_us, self._sent_times_us, self._measurement = now_us, {}, None
+            self._first_nonce += _NONCES_PER_ROUND_TRIP
         elif now_us >= self._get_reply_deadline():
             return []
-        nonce = self._rng.getrandbits(63)
+        nonce = self._first_nonce + len(self._sent_times_us)
         self._sent_times_us[nonce] = self._last_sent_us = now_us
         subscription = Subscription(nonce, *self._timeline.estimate_time(now_us))
         return [encode_datagram(subscription, self._key)]
@@ -111,11 +116,14 @@ class SensorHost:
         """Note a time reply, or queue a downlink packet until its second on air."""
         match decode_datagram(data, self._key):
             case TimeReply(nonce, link_us, verified_us, int(error_us)):
-                sent_us = self._sent_times_us.get(nonce)
+                sent_us = self._sent_times_us.get(max(nonce, ~nonce))
                 if sent_us is not None and now_us - sent_us < _REPLY_TIMEOUT_US:
                     offset = measure_offset(link_us, sent_us, now_us)
                     self._measurement = Measurement(sent_us, offset, link_us, verified_us, error_us)
                     self._sent_times_us.clear()
+                    if nonce < 0:
+                        self._first_nonce = self._rng.getrandbits(62)
+                        self._timeline.record_clone()
             case Downlink(time_us, payload):
                 self._beacons.append(Packet(time_us, payload))
 

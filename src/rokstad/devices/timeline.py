@@ -119,6 +119,10 @@ class Timeline:
         if mark.is_measured and step_us > mark.first_offset.high_us + min_step_us:
             self._record_fault(create_offset(step_us))
 
+    def record_clone(self) -> None:
+        """Stamp the unverified and later samples in a new stream, since a clone has this one."""
+        self._desynchronize()
+
     def add_sample(self, input_offset: Offset | None, measurement: Measurement | None) -> None:
         """Prepare to store the sample of `second`, whose time minus that second is `input_offset`.
 

@@ -1,7 +1,9 @@
 """The radio side of a gateway, without I/O. `now_us` is link time."""
 
-from collections import Counter
+from collections import ChainMap, Counter
 from typing import Any
+
+from msgspec.structs import replace
 
 from rokstad.devices.datagram import (
     SUBSCRIPTION_TIMEOUT_SECONDS,
@@ -25,6 +27,8 @@ MAX_SUBSCRIBERS = 2 * MAX_LINK_ADDRESSES
 _MAX_EARLY_US = 2 * MICROSECONDS
 # Two devices with one address share their slots. The collector needs both packets to detect them.
 _MAX_DEVICES_PER_SLOT = 2
+# A nonce is kept for at least this long. A clone that lags more has noticed its own pause.
+_NONCE_SECONDS = 10
 
 
 class UdpRadio:
@@ -45,6 +49,8 @@ class UdpRadio:
         self._key = datagram_key
         self._duty_cycle = duty_cycle or DutyCycle(budget.downlink_duty_cycle)
         self._expiry_seconds: dict[SocketAddress, int] = {}
+        # The first sender of each recent nonce. The first map has the newer ones.
+        self._senders: ChainMap[int, SocketAddress] = ChainMap()
         self._packets: set[Packet] = set()
         self._charged_bytes: Counter[int] = Counter()
 
@@ -67,7 +73,8 @@ class UdpRadio:
     ) -> Subscription | None:
         """Accept or drop one datagram, and count the outcome. Return it if it is a subscription.
 
-        Without link time, only subscriptions are accepted.
+        Without link time, only subscriptions are accepted. If a sensor repeats the nonce of another
+        address, it is a clone, and the result has the complement of that nonce.
         """
         datagram = decode_datagram(data, self._key)
         if isinstance(datagram, Uplink):
@@ -78,6 +85,10 @@ class UdpRadio:
             return datagram
         elif address in self._expiry_seconds or self.subscriber_count < MAX_SUBSCRIBERS:
             self._expiry_seconds[address] = now_us // MICROSECONDS + SUBSCRIPTION_TIMEOUT_SECONDS
+            is_repeated = self._senders.setdefault(datagram.nonce, address) != address
+            if is_repeated and datagram.error_us is not None:
+                self.counters["cloned_subscriptions"] += 1
+                return replace(datagram, nonce=~datagram.nonce)
             return datagram
         else:
             self.counters["refused_subscriptions"] += 1
@@ -100,6 +111,8 @@ class UdpRadio:
         self._expiry_seconds = {
             address: expiry for address, expiry in self._expiry_seconds.items() if expiry > second
         }
+        if second // _NONCE_SECONDS != self.second // _NONCE_SECONDS:
+            self._senders = ChainMap({}, self._senders.maps[0])
         self.second = second
         return [
             Packet(packet.time_us + self._airtime.get_duration(len(packet.payload)), packet.payload)
