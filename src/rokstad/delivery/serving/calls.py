@@ -6,7 +6,7 @@ import time
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
-from itertools import starmap
+from itertools import accumulate, starmap
 from typing import Any, TypeVar
 
 import msgspec
@@ -28,6 +28,8 @@ _Reply = TypeVar("_Reply")
 # How long a query waits for a link's next owner before it fails.
 FAILOVER_TIMEOUT_SECONDS = 10.0
 GATHER_TIMEOUT_SECONDS = 3.0
+# An owner needs up to 0.2 ms for each, so it is asked for about this many sensors at a time.
+_GATHER_SENSOR_COUNT = 4096
 # Links commit once a second, within about this time. A poll's owner waits this long for its other
 # links, and a stream for its other owners, so that a second makes one reply and one batch.
 COALESCING_SECONDS = 0.12
@@ -136,26 +138,46 @@ async def gather_from_owners(
 ) -> dict[str, _Reply]:
     """Return the reply for each link of `request`. With `is_partial`, links can be missing."""
     replies: dict[str, _Reply] = {}
+    progress_time = -math.inf
 
-    async def gather_node_report(node: str, links: list[str]) -> Iterable[str]:
-        addresses = {link: request.addresses[link] for link in links}
+    async def gather_batch(node: str, addresses: dict[str, list[int]]) -> dict[str, _Reply]:
         # Computed for each attempt, since this node can be the one whose inventory is older.
         checksums = {
             link: compute_inventory_checksum(context.configuration.links[link], addresses[link])
-            for link in links
+            for link in addresses
             if not request.is_partial
         }
         node_request = msgspec.structs.replace(request, addresses=addresses, checksums=checksums)
-        reply = await call.send_request(
+        return await call.send_request(
             context.transport, node, node_request, GATHER_TIMEOUT_SECONDS
         )
-        replies.update(reply)
-        return reply
+
+    async def gather_node_report(node: str, links: list[str]) -> Iterable[str]:
+        nonlocal progress_time
+        pending = {link: request.addresses[link] for link in links if link not in replies}
+        for addresses in _divide_addresses(pending):
+            if reply := await gather_batch(node, addresses):
+                replies.update(reply)
+                progress_time = time.monotonic()
+        return replies.keys() & links
 
     await request_from_owners(
-        context, request.addresses, gather_node_report, is_partial=request.is_partial
+        context,
+        request.addresses,
+        gather_node_report,
+        is_partial=request.is_partial,
+        get_progress_time=lambda: progress_time,
     )
     return replies
+
+
+def _divide_addresses(addresses: Mapping[str, list[int]]) -> list[dict[str, list[int]]]:
+    """Return batches of whole links, each of which ends after `_GATHER_SENSOR_COUNT` sensors."""
+    batches = defaultdict[int, dict[str, list[int]]](dict)
+    offsets = accumulate(map(len, addresses.values()), initial=0)
+    for (link, own), offset in zip(addresses.items(), offsets, strict=False):
+        batches[offset // _GATHER_SENSOR_COUNT][link] = own
+    return list(batches.values())
 
 
 async def call_owner(
