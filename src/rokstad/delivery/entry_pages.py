@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from rokstad.arrays import BoolArray
+from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.delivery.batches import RowOptions
 from rokstad.delivery.grids import Grid, find_indices, group_seconds
 from rokstad.delivery.intervals import Intervals
@@ -45,11 +45,15 @@ _PAGE_ROWS = 200_000
 _AGGREGATED_ENTRIES_PER_ROW = 10
 # The work of a span, in rows.
 _SPAN_OVERHEAD_ROWS = 200
+# Short series are aggregated together up to this many entries, to share the cost of the calls.
+_AGGREGATED_ROWS = 20_000
 # A read releases the GIL every few microseconds, so concurrent ones would mostly exchange it.
 _read_lock = threading.Lock()
 
 # By sensor id and the index of an interval: the unit, and a table with that interval's aggregates.
 SharedIntervals = Mapping[tuple[str, int], tuple[str, Intervals]]
+# A span's index, the starts of its intervals, and its part of the arguments of `aggregate_values`.
+_Piece = tuple[int, IntArray, FloatArray, BoolArray, IntArray]
 
 
 class SparseSegment(NamedTuple):
@@ -202,15 +206,24 @@ def _read_intervals(
 ) -> Steps[SparseIntervals]:
     no_rows = NO_ENTRIES.seconds
     parts = [(no_rows, no_rows, aggregate_values(NO_ENTRIES.values, no_rows > 0, no_rows))]
+    pieces: list[_Piece] = []
+    row_count = 0
     for span_index, (address, start, end) in enumerate(request.spans):
         sensor, flagged = request.sensors[address], request.flagged.get(address, ())
         for entries in reader.iterate_entries(sensor.sensor_id, start, end):
             if entries.seconds.size:
                 starts, first_rows = group_seconds(entries.seconds, grid)
                 is_invalid = find_invalid_entries(sensor, flagged, entries)
-                intervals = aggregate_values(entries.values, is_invalid, first_rows)
-                parts.append((np.full(starts.size, span_index), starts, intervals))
+                pieces.append(
+                    (span_index, starts, entries.values, is_invalid, first_rows + row_count)
+                )
+                row_count += entries.seconds.size
+            if row_count >= _AGGREGATED_ROWS:
+                parts.append(_aggregate_pieces(pieces))
+                pieces, row_count = [], 0
             yield
+    if pieces:
+        parts.append(_aggregate_pieces(pieces))
     span_indices = np.concatenate([each[0] for each in parts])
     starts = np.concatenate([each[1] for each in parts])
     # An interval can have several pieces.
@@ -218,3 +231,10 @@ def _read_intervals(
     intervals = merge_repeated_rows(concatenate_intervals([each[2] for each in parts]), is_repeated)
     row_counts = np.bincount(span_indices[~is_repeated], minlength=len(request.spans))
     return SparseIntervals(row_counts.tolist(), starts[~is_repeated], intervals)
+
+
+def _aggregate_pieces(pieces: Sequence[_Piece]) -> tuple[IntArray, IntArray, Intervals]:
+    """Return the span index, the start and the aggregates of each interval of `pieces`."""
+    span_indices, starts, *columns = zip(*pieces, strict=True)
+    intervals = aggregate_values(*map(np.concatenate, columns))
+    return np.repeat(span_indices, list(map(len, starts))), np.concatenate(starts), intervals
