@@ -173,3 +173,21 @@ def test_one_excursion_beyond_two_limits_is_one_occurrence(
             if has_newest_readings and second < values.size:
                 harness.add_newest_reading(newest_second := second, values[second])
         assert sum(each[3] for each in describe_alarms(harness)) <= max_count, seed
+
+
+def test_late_excursion_ends_with_the_hours_that_follow_it_beyond_a_tighter_limit():
+    harness = MonitorHarness(create_rules(10)[:1])
+    harness.add_values(0, [0])
+    harness.add_values(100, [7] * 10_000 + [0] * 5000)
+    harness.set_rules(create_rules(5)[:1])
+    harness.add_values(1, [0] * 89 + [7] * 10)
+    assert describe_alarms(harness) == [("high", 90, 10_100, 1)]
+
+
+def test_late_excursion_continues_no_alarm_that_cleared_hours_before_under_a_tighter_limit():
+    harness = MonitorHarness(create_rules(10)[:1])
+    harness.add_values(0, [0, 20, 0] + [7] * 9997)
+    harness.add_values(10_100, [0])
+    harness.set_rules(create_rules(5)[:1])
+    harness.add_values(10_000, [7] * 10 + [0] * 90)
+    assert describe_alarms(harness) == [("high", 1, 10_010, 2)]

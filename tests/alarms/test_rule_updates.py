@@ -82,7 +82,11 @@ def test_widened_valid_range_compares_the_newest_value_at_once():
     harness.sensors[0] = replace(harness.sensors[0], valid_max=30)
     harness.commit_state()
     harness.fail_over()
-    assert harness.get_events() == [("raised", "invalid_value"), ("raised", "high")]
+    assert harness.get_events() == [
+        ("raised", "invalid_value"),
+        ("cancelled", "invalid_value"),
+        ("raised", "high"),
+    ]
     harness.add_values(2, [20, 0])
     alarm = harness.state.table.find_alarm(0, "high")
     assert (alarm.started_at, alarm.cleared_at, alarm.occurrence_count) == (1, 3, 1)

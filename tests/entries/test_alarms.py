@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from rokstad.alarms.model import Acknowledgement
 from rokstad.alarms.raw_limits import describe_delay
 from rokstad.alarms.rule_effects import check_rule_change
 from rokstad.alarms.rules import DEFAULT_RULES, LimitRule, RateOfChangeRule
@@ -39,6 +40,20 @@ async def create_node(sensor_id, expression=None, **limits):
         node.rules = (*DEFAULT_RULES, LimitRule(name="limit", sensor=sensor_id, **limits))
     assert await node.evaluate_alarms() == []
     return node
+
+
+def list_occurrences(node, link=GROUP):
+    return [
+        (each.trigger.condition, each.started_at, each.cleared_at, each.occurrence_count)
+        for each in node.workers[link].state.table.get_open_alarms()
+        if not each.is_cancelled
+    ]
+
+
+def acknowledge_alarms(node, link=GROUP):
+    table = node.workers[link].state.table
+    alarm_ids = [each.id for each in table.get_open_alarms()]
+    table.acknowledge_alarms(alarm_ids, Acknowledgement("kari", time.time()))
 
 
 async def test_old_readings_raise_no_alarm_even_the_newest():
@@ -158,10 +173,8 @@ async def test_rows_of_a_formula_raise_when_their_last_input_is_entered(is_failo
     if is_failover:
         node.begin_epoch()
     await node.enter_rows(*zip(["level"] * 3, seconds, [10.0, 95.0, 10.0], strict=True))
-    assert await node.evaluate_alarms() == [
-        ("c", "high", "raised", seconds[1]),
-        ("c", "high", "cleared", seconds[2]),
-    ]
+    assert (await node.evaluate_alarms())[0] == ("c", "high", "raised", seconds[1])
+    assert list_occurrences(node) == [("high", seconds[1], seconds[2], 1)]
 
 
 async def test_computed_value_raises_if_the_limit_is_within_its_bound():

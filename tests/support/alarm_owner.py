@@ -38,7 +38,9 @@ class AlarmOwner:
         self.stop_sending()
         owned = OwnedLink("link", Epoch(epoch, 1), self._summary, has_read_quorum=True)
         self.owned_links = {"link": owned}
-        configuration = Mock(links={"link": self.sensors}, max_age=60, documents={})
+        configuration = Mock(
+            links={"link": self.sensors}, last_restore_revision=0, max_age=60, documents={}
+        )
         settings = Mock(
             get_rules=lambda: self.rules, get_value=lambda: AlarmSettings(channels=self.channels)
         )

@@ -53,6 +53,10 @@ class MonitorHarness:
             now=NOW,
             lost=self.lost,
         )
+        for address in self.monitor.list_revalidated_addresses():
+            ranges = self.monitor.find_revalidated_ranges(address)
+            blocks = self._read_blocks(self.monitor.values.list_revision_inputs(address, ranges))
+            self.monitor.revalidate_readings(address, ranges, blocks, now=NOW)
         self.evaluate_stored_blocks()
 
     def reinstall_sensor(self, address: int, second: int, action="replaced", **fields) -> int:

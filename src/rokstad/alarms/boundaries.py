@@ -52,6 +52,21 @@ class RangeBoundaries(msgspec.Struct, array_like=True):
         after = tail or self.find_boundary(ranges[index + 1 :])
         return before, after
 
+    def revise_range(
+        self, ranges: Sequence[Range], start: int, end: int, boundary: Boundary | None
+    ) -> None:
+        """Record the new `boundary` of `[start, end)`, if that ends one of `ranges`."""
+        range_start, range_end = ranges[bisect_right(ranges, end - 1, key=itemgetter(0)) - 1]
+        if range_end != end:
+            return
+        former = self._pop_boundary(range_start)
+        if former and former.first.second < start:
+            boundary = Boundary(former.first, (boundary or former).is_raised_at_end)
+        elif start == end:
+            boundary = None
+        if boundary != create_clear_boundary(range_start):
+            self.by_start[range_start] = boundary
+
     def is_redundant(self, ranges: Sequence[Range], index: int) -> bool:
         """Return whether the single reading `ranges[index]` only repeats the state before it."""
         if (boundary := self.find_boundary([ranges[index]])) is None:

@@ -66,5 +66,5 @@ def _split_ids(entries: Iterable[LogEntry]) -> Iterator[tuple[AlarmEvent, str, i
     for entry in entries:
         if isinstance(entry, AlarmEvent):
             cause_id, _, repetition = entry.derived_id.partition(".")
-            if repetition.isdecimal():
+            if (repetition := repetition.partition(".")[0]).isdecimal():
                 yield entry, cause_id, int(repetition)

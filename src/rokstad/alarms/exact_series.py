@@ -1,46 +1,38 @@
 """The alarms of entered and computed sensors, whose rows become blocks of exact symbols. No I/O.
 
 The first evaluated range of such a sensor begins at MIN_SECOND, so its rows continue after a
-failover at the first gap. Between entries, a few gaps stay open for an entry that is made later.
+failover at the first gap. An entry that is made later than that is a revision.
 """
 
-import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain, pairwise
 
 import numpy as np
-from msgspec.structs import replace
 
-from rokstad.alarms.excursions import classify_values
-from rokstad.alarms.model import Alarm
+from rokstad.alarms.revisions import RECENT_SECONDS, find_revised_ranges
 from rokstad.alarms.rules import DEFAULT_RULES
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.triggers import FORMULA_ERROR, LinkTriggers, Triggers, list_value_triggers
 from rokstad.arrays import FloatArray, IntArray
-from rokstad.codec.packing import pack_symbols, unpack_symbols
-from rokstad.codec.quantizer import MIN_ERROR_BOUND, quantize_values, reconstruct_values
+from rokstad.codec.packing import pack_symbols
+from rokstad.codec.quantizer import MIN_ERROR_BOUND, quantize_values
 from rokstad.delivery.computed_stream import ComputedRun, ComputedSeries
 from rokstad.delivery.cursor import LATEST
 from rokstad.delivery.messages import EntryBlock
-from rokstad.formulas.register import FormulaIndex, Piece
-from rokstad.formulas.rows import INVALID, Rows, compute_rows, convert_symbols
+from rokstad.formulas.register import FormulaIndex
+from rokstad.formulas.rows import INVALID, Rows
 from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.ranges import Range, find_gaps
-from rokstad.protocol.records import Block, Envelope, NewestReading, SymbolRecord
+from rokstad.protocol.records import Block, SymbolRecord
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
-from rokstad.protocol.value_batches import ValueRecord
 from rokstad.storage.coverage import DAY_SECONDS
 
-# An entry raises alarms until it is this old, or one interval if that is longer. A reading from
-# Friday is still recent on Monday.
-RECENT_SECONDS = 4 * DAY_SECONDS
-# The gaps between a sensor's newest entries in which a backdated one is still evaluated.
-OPEN_GAP_COUNT = 8
 # A sensor whose newest entry is older than this, and than three intervals, is no longer read.
 _DISUSED_SECONDS = 30 * DAY_SECONDS
 
 # Records, and the error bound of each of their seconds unless the values are exact.
 BoundedRecords = dict[SymbolRecord, FloatArray | None]
+BoundedBlocks = dict[Block, FloatArray | None]
 
 
 def get_recent_start(sensor: SensorInfo, now: float) -> int:
@@ -71,6 +63,29 @@ def list_unevaluated_parts(
     }
 
 
+def find_changed_seconds(
+    state: LinkAlarmState, sensor: SensorInfo, start: int, *, is_entered: bool, now: float
+) -> list[Range]:
+    """Return the seconds to evaluate again after the rows from `start` on have changed.
+
+    That is all recent rows if they follow from entries alone. Otherwise MAX_SECOND stands for a
+    change of the register, which like a new limit applies from the newest row on.
+    """
+    address, progress = sensor.address, state.progress
+    if not (evaluated := progress.evaluated.get(address)):
+        return []
+    if is_entered:
+        # A run that has yet to persist is counted again from its first entry.
+        runs = chain.from_iterable(progress.runs.get(address, {}).values())
+        pending = (each.samples[0].second for each in runs if each.samples and not each.is_raised)
+        start = min_start = min([get_recent_start(sensor, now), *pending])
+    elif start == MAX_SECOND:
+        start = min_start = evaluated[-1][1] - sensor.interval_seconds
+    else:
+        min_start = evaluated[-1][1] - max(RECENT_SECONDS, sensor.interval_seconds)
+    return find_revised_ranges(state, address, start, min_start)
+
+
 def select_alarm_rows(run: ComputedRun, first_second: int = MIN_SECOND) -> Rows:
     """Return the rows of `run` without the entries before `first_second`.
 
@@ -96,13 +111,11 @@ def select_alarm_rows(run: ComputedRun, first_second: int = MIN_SECOND) -> Rows:
 
 
 def convert_to_blocks(address: int, rows: Rows) -> BoundedRecords:
-    """Return blocks that have the non-empty `rows`, with open gaps between the last entries."""
+    """Return blocks that have the non-empty `rows`, and none of their gaps of over a day."""
     seconds, count = rows.seconds, rows.seconds.size
     if seconds[-1] - seconds[0] < count:
         return dict([fill_block(address, rows, int(seconds[0]), int(seconds[-1]) + 1)])
-    gaps = np.diff(seconds)
-    is_cut = (gaps > DAY_SECONDS) | ((gaps > 1) & (np.arange(1, count) >= count - OPEN_GAP_COUNT))
-    edges = [0, *(is_cut.nonzero()[0] + 1).tolist(), count]
+    edges = [0, *((np.diff(seconds) > DAY_SECONDS).nonzero()[0] + 1).tolist(), count]
     return dict(
         fill_block(address, rows, int(seconds[first]), int(seconds[last - 1]) + 1)
         for first, last in pairwise(edges)
@@ -122,34 +135,6 @@ def fill_block(address: int, rows: Rows, start: int, end: int) -> tuple[Block, F
     return Block(
         address, start, end, pack_symbols(quantize_values(values, MIN_ERROR_BOUND))
     ), bounds
-
-
-def convert_early_record(
-    sensor: SensorInfo, piece: Piece, record: ValueRecord
-) -> tuple[ValueRecord, FloatArray | None] | None:
-    """Return what a `record` of the only input of `piece` means for `sensor`, with its bounds."""
-    gauge, address = piece.inputs[0].sensor, sensor.address
-    if len(piece.inputs) > 1 or record.start < piece.start or piece.end < record.end:
-        return None
-    if isinstance(record, Envelope):
-        symbols = np.array([record.minimum, record.maximum, record.last])
-    else:
-        symbols = unpack_symbols([record.payload])
-    seconds = record.start + np.arange(symbols.size)
-    rows = compute_rows(piece, [convert_symbols(gauge, seconds, symbols)], MIN_SECOND, MAX_SECOND)
-    block, bounds = fill_block(address, rows, record.start, record.start + symbols.size)
-    if isinstance(record, Block):
-        return block, bounds
-    if isinstance(record, NewestReading):
-        return NewestReading(
-            address, record.second, int(unpack_symbols([block.payload])[0])
-        ), bounds
-    if math.isnan(rows.values[-1]):
-        return None
-    # The gauge has had these three values, so the formula has too, even if it is not monotonic.
-    values = np.array([np.nanmin(rows.values), np.nanmax(rows.values), rows.values[-1]])
-    minimum, maximum, last = quantize_values(values, MIN_ERROR_BOUND).tolist()
-    return replace(record, stream_id=address, minimum=minimum, maximum=maximum, last=last), None
 
 
 def list_followed_sensors(
@@ -197,29 +182,6 @@ def check_computed_silence(
 def _has_own_timeout(triggers: Triggers) -> bool:
     trigger = triggers.get("no_data")
     return trigger is not None and all(trigger.rule != each.name for each in DEFAULT_RULES)
-
-
-def iterate_value_alarms(state: LinkAlarmState, address: int) -> Iterator[Alarm]:
-    """Yield the active alarms of `address` that a reading has raised."""
-    for condition in state.table.active_conditions.get(address, ()):
-        alarm = state.table.find_active_alarm(address, condition)
-        if alarm and alarm.last_raise.value is not None:
-            yield alarm
-
-
-def is_raise_unchanged(alarm: Alarm, blocks: Iterable[Block]) -> bool:
-    """Return whether the reading that raised `alarm` still does. One of `blocks` has its second."""
-    trigger, (second, value) = alarm.trigger, (alarm.last_raise.second, alarm.last_raise.value)
-    for block in blocks:
-        if block.stream_id == alarm.address and block.start <= second < block.end:
-            symbols = unpack_symbols([block.payload])[second - block.start :][:1]
-            values = reconstruct_values(symbols, MIN_ERROR_BOUND)
-            if trigger.window_seconds or trigger.limit is None:
-                return bool(values[0] == value)
-            return bool(
-                values[0] == value or classify_values(trigger, second, values).is_raising[0]
-            )
-    return False
 
 
 def check_overdue_entries(

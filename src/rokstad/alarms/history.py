@@ -1,7 +1,7 @@
 """Valid readings, and their changes over a window, from a set of blocks."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 
@@ -32,16 +32,29 @@ class BlockHistory:
 
     def get_values(self, address: int, start: int, end: int) -> FloatArray:
         """Return the values of `[start, end)`, with NaN for invalid ones and outside the blocks."""
-        sensor, values = self._sensors[address], np.full(end - start, np.nan)
+        values = self.get_raw_values(address, start, end)
+        values[get_validity(self._sensors[address]).find_invalid(values)] = np.nan
+        return values
+
+    def get_raw_values(self, address: int, start: int, end: int) -> FloatArray:
+        """Like `get_values`, with the invalid ones."""
+        error_bound = self._sensors[address].error_bound
+
+        def decode_block(block: SymbolRecord) -> FloatArray:
+            return reconstruct_values(unpack_symbols([block.payload]), error_bound)
+
+        return self.join_columns(address, (start, end), decode_block)
+
+    def join_columns(
+        self, address: int, seconds: Range, get_column: Callable[[SymbolRecord], FloatArray | None]
+    ) -> FloatArray:
+        """Return the element of each of `seconds` in the column of its block, or else NaN."""
+        (start, end), joined = seconds, np.full(seconds[1] - seconds[0], np.nan)
         for block in self._blocks[address]:
             first, last = max(start, block.start), min(end, block.end)
-            if first < last:
-                symbols = unpack_symbols([block.payload])[first - block.start : last - block.start]
-                values[first - start : last - start] = reconstruct_values(
-                    symbols, sensor.error_bound
-                )
-        values[get_validity(sensor).find_invalid(values)] = np.nan
-        return values
+            if first < last and (column := get_column(block)) is not None:
+                joined[first - start : last - start] = column[first - block.start :][: last - first]
+        return joined
 
     def compute_value(self, address: int, second: int, window: int) -> float:
         """Return the change at `second` over `window` seconds, or the value if `window` is 0."""

@@ -1,6 +1,7 @@
 """What remains valid of the evaluated ranges' state after a change of their limit."""
 
 from collections.abc import Iterator, Sequence
+from itertools import pairwise
 
 import numpy as np
 
@@ -9,11 +10,13 @@ from rokstad.alarms.excursions import classify_values
 from rokstad.alarms.history import BlockHistory, list_input_ranges
 from rokstad.alarms.model import Alarm, Sample, Trigger
 from rokstad.alarms.persistence import Run
+from rokstad.alarms.revisions import RECENT_SECONDS
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range
+from rokstad.protocol.ranges import Range, find_gaps
 from rokstad.storage.coverage import SensorRange
 
 # The seconds at the ends of one installation's ranges that are compared with a tighter limit.
+# Next to a backlog, they extend as far as a reading can decide a late excursion.
 _MAX_SCANNED_SECONDS = 3600
 
 
@@ -34,13 +37,17 @@ class LimitChange:
         ranges: Sequence[Range],
         former: RangeBoundaries,
         runs: Sequence[Run],
+        alarms: Sequence[Alarm],
+        lost: Sequence[Range],
     ) -> None:
         assert trigger.limit is not None
         self._sensor, self._trigger = sensor, trigger
         # How far the limit has moved in the direction in which it raises.
         self.level_change = trigger.compute_level(trigger.limit - former_limit)
         self._boundaries = {each: former.find_boundary([each]) for each in ranges}
-        self._runs = runs
+        self._runs, self._alarms = runs, alarms
+        gaps = ((earlier[1], later[0]) for earlier, later in pairwise(ranges))
+        self._backlog_edges = {edge for gap in gaps if find_gaps(lost, *gap) for edge in gap}
         self._scan_seconds = max(2 * sensor.interval_seconds, _MAX_SCANNED_SECONDS // len(ranges))
 
     def find_input_ranges(self, series_start: float) -> Iterator[SensorRange]:
@@ -51,12 +58,12 @@ class LimitChange:
                 yield from list_input_ranges(self._sensor, start, window, end - start)
 
     def find_boundaries(
-        self, history: BlockHistory, series_start: float, alarms: Sequence[Alarm]
+        self, history: BlockHistory, series_start: float
     ) -> dict[int, Boundary | None]:
         """Return the boundaries by start. No block can precede `series_start`."""
         return {
             evaluated[0]: boundary
-            and self._find_boundary(history, evaluated, boundary, series_start, alarms)
+            and self._find_boundary(history, evaluated, boundary, series_start)
             for evaluated, boundary in self._boundaries.items()
         }
 
@@ -66,16 +73,11 @@ class LimitChange:
         return run.is_raised or all(level >= self._trigger.raise_level for level in levels)
 
     def _find_boundary(
-        self,
-        history: BlockHistory,
-        evaluated: Range,
-        former: Boundary,
-        series_start: float,
-        alarms: Sequence[Alarm],
+        self, history: BlockHistory, evaluated: Range, former: Boundary, series_start: float
     ) -> Boundary | None:
-        """A reading is decisive if it clears the new limit, or has raised one of `alarms`."""
+        """A reading is decisive if it clears the new limit, or has raised one of the alarms."""
         (start, end), (head, tail) = evaluated, self._get_scanned_ranges(evaluated, series_start)
-        candidates, is_raised = [former.first], former.is_raised_at_end
+        candidates, is_raised, alarms = [former.first], former.is_raised_at_end, self._alarms
         has_decisive_end = is_raised or tail is not None
         if head and (clearing := self._scan_readings(history, head, 1)) is not None:
             candidates = [Sample(second) for second in clearing]
@@ -105,8 +107,13 @@ class LimitChange:
             boundary.first,
             any(run.samples and run.start < end <= run.end for run in self._runs),
         )
-        head = first.second, min(first.second + self._scan_seconds, end)
-        tail = max(start, end - self._scan_seconds), end
+        head_seconds = RECENT_SECONDS if start in self._backlog_edges else self._scan_seconds
+        head = first.second, min(first.second + head_seconds, end)
+        tail_start = end - self._scan_seconds
+        ends = [e.cleared_at for e in self._alarms if e.cleared_at and start < e.cleared_at < end]
+        if ends and end in self._backlog_edges:
+            tail_start = max(min(tail_start, max(ends)), end - RECENT_SECONDS)
+        tail = max(start, tail_start), end
         return (
             head if first.value is None and series_start < start <= first.second < end else None,
             None if boundary.is_raised_at_end or is_pending else tail,

@@ -13,6 +13,7 @@ from rokstad.alarms.conditions import AlarmCondition, apply_conditions
 from rokstad.alarms.health import HealthEvaluator
 from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.model import LINK_ADDRESS, Alarm, AlarmEvent, Condition
+from rokstad.alarms.revisions import RECENT_SECONDS, find_invalid_start, find_revised_ranges
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.screening import RecordScreen
 from rokstad.alarms.state_transfers import SeriesTransfers
@@ -71,22 +72,22 @@ class LinkMonitor:
 
         `series_starts` has the first timestamp of each address for which it is known.
         """
-        self._sensors, self.triggers = update.sensors, update.triggers
+        self.sensors, self.triggers = update.sensors, update.triggers
         # The limits whose crossing each sensor reports at once, by address.
-        self.critical_indices = compute_critical_indices(self._sensors, self.triggers)
+        self.critical_indices = compute_critical_indices(self.sensors, self.triggers)
         second = self._estimate_second(update, now)
         update.apply_to_state(series_starts, second=second, now=now)
         self._update, self._stored = update, StoredRanges(series_starts, self._covered, self._lost)
         self.values = ValueEvaluator(update, self._stored)
         self.transfers = SeriesTransfers(update, self._stored, self.values, self._max_age)
         self._health.apply_update(update, second=second, now=now)
-        self._change_seconds = list_boundaries(self._sensors)
-        self._ending_addresses = {each.address for each in self._sensors if has_end(each)}
+        self._change_seconds = list_boundaries(self.sensors)
+        self._ending_addresses = {each.address for each in self.sensors if has_end(each)}
         self._moved_addresses = {
             each.address for address in self._state.predecessors for each in update.series[address]
         }
         self._retired_addresses = {
-            each.address for each in self._sensors if has_ended(each, update.second)
+            each.address for each in self.sensors if has_ended(each, update.second)
         }
 
     def find_ending_alarms(
@@ -133,6 +134,39 @@ class LinkMonitor:
                 if pairing and sensor.address >= block.stream_id:
                     yield from pairing.find_history_ranges(block)
 
+    def list_revalidated_addresses(self) -> list[int]:
+        """Return the addresses whose edited valid range `revalidate_readings` has yet to apply."""
+        current = {
+            each.address: (each.valid_min, each.valid_max)
+            for each in self.sensors
+            if (each.valid_min, each.valid_max) != (None, None)
+        }
+        if (former := self._progress.valid_ranges) is None:
+            former = self._progress.valid_ranges = current
+        addresses = {address for address, _ in former.items() ^ current.items()}
+        return sorted(each for each in addresses if each < len(self.sensors))
+
+    def find_revalidated_ranges(self, address: int) -> list[Range]:
+        """Return the seconds to which the edited valid range of `address` is applied."""
+        evaluated, state = self._progress.evaluated.get(address), self._state
+        is_reporting = address == self._update.find_reporting_address(address)
+        if not (evaluated and is_reporting) or address in self._retired_addresses:
+            return []
+        min_start = evaluated[-1][1] - RECENT_SECONDS
+        return find_revised_ranges(state, address, find_invalid_start(state, address), min_start)
+
+    def revalidate_readings(
+        self, address: int, ranges: Sequence[Range], blocks: Sequence[SymbolRecord], *, now: float
+    ) -> None:
+        """Apply the edited valid range of `address`, given the blocks of `list_revision_inputs`."""
+        sensor, progress = self.sensors[address], self._progress
+        history = BlockHistory([*progress.newest_readings.get(address, ()), *blocks], self.sensors)
+        self.values.revise_readings(address, ranges, history, now=now)
+        assert progress.valid_ranges is not None
+        progress.valid_ranges[address] = sensor.valid_min, sensor.valid_max
+        if progress.valid_ranges[address] == (None, None):
+            del progress.valid_ranges[address]
+
     def evaluate_blocks(
         self,
         records: Sequence[ValueRecord],
@@ -159,7 +193,7 @@ class LinkMonitor:
                 newest_readings.append(each)
         rate_triggers = self.values.rate_triggers
         unsteady_addresses = self.values.skip_steady_blocks(blocks) if rate_triggers else set()
-        error_bounds = [self._sensors[each.stream_id].error_bound for each in blocks]
+        error_bounds = [self.sensors[each.stream_id].error_bound for each in blocks]
         batch = decode_blocks(blocks, error_bounds)
         if bounds:
             columns = ((bounds.get(each), each.end - each.start) for each in blocks)
@@ -167,7 +201,7 @@ class LinkMonitor:
             batch = batch._replace(bounds=np.concatenate(parts))
         self.evaluate_batch(batch, now=now)
         if unsteady_addresses:
-            history = BlockHistory([*history_blocks, *blocks], self._sensors)
+            history = BlockHistory([*history_blocks, *blocks], self.sensors)
             unsteady_addresses.update(each.stream_id for each in history_blocks)
             for address in sorted(rate_triggers.keys() & unsteady_addresses):
                 self.values.evaluate_changes(address, history, now=now)
@@ -375,7 +409,7 @@ class LinkMonitor:
         """Apply the rules again if other installations are in service at link time `second`."""
         if self.is_change_due(second) or self.transfers.needs_rule_update:
             self._progress.service_second = second
-            update = RuleUpdate(self._state, self._sensors, self._update.rules)
+            update = RuleUpdate(self._state, self.sensors, self._update.rules)
             self.apply_update(update, series_starts=self._stored.series_starts, now=now)
 
 

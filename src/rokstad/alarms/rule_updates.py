@@ -57,18 +57,10 @@ class RuleUpdate:
             for trigger in list_value_triggers(triggers)
         }
         in_force = {key: set(each) for key, each in state.progress.threshold_addresses.items()}
-        self._valid_ranges = {
-            each.address: (each.valid_min, each.valid_max)
-            for each in self.sensors
-            if (each.valid_min, each.valid_max) != (None, None)
-        }
-        former = self._valid_ranges if (saved := state.progress.valid_ranges) is None else saved
-        # An edit of its valid range makes a sensor's thresholds new.
         self._new_triggers = {
             key: trigger
             for key, trigger in self._value_triggers.items()
             if key[0] not in in_force.get(trigger.threshold, ())
-            or former.get(key[0]) != self._valid_ranges.get(key[0])
         }
         # The second of the newest value of each sensor that has a new threshold.
         self._newest_seconds = {
@@ -211,8 +203,11 @@ class RuleUpdate:
                     for each in self.series[address]
                     for run in progress.runs.get(each.address, {}).get(condition, ())
                 ]
+                sensor, trigger = self.sensors[address], self._new_triggers[key]
+                alarms = self._table.list_alarms(*key)
+                lost = self._table.summary.lost.get(address, ())
                 changes[key] = LimitChange(
-                    self.sensors[address], self._new_triggers[key], limit, ranges, former, runs
+                    sensor, trigger, limit, ranges, former, runs, alarms, lost
                 )
         return changes
 
@@ -276,7 +271,6 @@ class RuleUpdate:
     def _reset_progress(self, changes: Mapping[_Key, LimitChange]) -> None:
         """Drop what belongs to former thresholds. A new window skips the evaluated seconds."""
         progress = self._progress
-        progress.valid_ranges = self._valid_ranges
         unchanged = self._value_triggers.keys() - self._new_triggers.keys()
         for address, by_condition in list(progress.boundaries.items()):
             for condition in list(by_condition):
@@ -362,8 +356,7 @@ class RuleUpdate:
         # No backfill can precede the series' first range, so that one needs no entry.
         by_start: dict[int, Boundary | None] = {s: None for s, _ in ranges if s > series_start}
         if change:
-            alarms = self._table.list_alarms(*key)
-            by_start = change.find_boundaries(self._history, series_start, alarms)
+            by_start = change.find_boundaries(self._history, series_start)
         second = self._newest_seconds.get(address, -math.inf)
         for start, end in ranges if not (change and self._table.is_active(*key)) else ():
             if start <= second < end and (

@@ -126,6 +126,15 @@ class Progress(msgspec.Struct, array_like=True):
         if compared := self.compared.get(address):
             self._forget_second(address, previous, compared.ranges)
 
+    def forget_series(self, address: int) -> None:
+        """Count no second of `address` as evaluated."""
+        tables = self.evaluated, self.boundaries, self.silent_since, self.newest_seconds
+        for table in (*tables, self.newest_readings):
+            table.pop(address, None)
+        self.runs.get(address, {}).clear()
+        if compared := self.compared.get(address):
+            compared.ranges.clear()
+
     def fill_gap(self, address: int, ranges: list[Range], gap: Range) -> None:
         """Join two of the evaluated or the compared `ranges` over a `gap` without readings."""
         add_range(ranges, *gap)

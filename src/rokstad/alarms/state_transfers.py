@@ -16,9 +16,10 @@ from rokstad.alarms.moves import (
     awaits_seal,
 )
 from rokstad.alarms.persistence import Run
+from rokstad.alarms.revisions import list_value_alarms
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.shelves import SeriesShelves
-from rokstad.alarms.triggers import VALUE_CONDITIONS, list_value_triggers
+from rokstad.alarms.triggers import READING_CONDITIONS, list_value_triggers
 from rokstad.alarms.values import ValueEvaluator
 from rokstad.arrays import FloatArray
 from rokstad.protocol.inventory import SensorInfo
@@ -28,8 +29,7 @@ from rokstad.series.continuity import StoredRanges
 from rokstad.series.register import get_installed_range, has_ended, has_start
 from rokstad.storage.coverage import MIN_SECOND, SensorRange, clip_ranges
 
-_CONDITIONS: tuple[Condition, ...] = (*VALUE_CONDITIONS, "invalid_value")
-_SHELVED_CONDITIONS: tuple[Condition, ...] = (*_CONDITIONS, "no_data", "drift")
+_SHELVED_CONDITIONS: tuple[Condition, ...] = (*READING_CONDITIONS, "no_data", "drift")
 # The old link's state enters the new link's as the seconds this far before the move. Each is
 # evaluated once, and they have the order of the readings that they stand for. From the last:
 # no reading, so that the `no_data` timeout starts at the move at the latest;
@@ -37,7 +37,9 @@ _MOVE_OFFSET = 1
 # the runs that last until the move, once the old link has all their readings;
 _COMPLETE_OFFSET = 2
 # for each condition, the reading of the backlog that has cleared its provisional run;
-_CLEAR_OFFSETS = {each: _COMPLETE_OFFSET + 1 + index for index, each in enumerate(_CONDITIONS)}
+_CLEAR_OFFSETS = {
+    each: index for index, each in enumerate(READING_CONDITIONS, _COMPLETE_OFFSET + 1)
+}
 # the provisional runs, which have raised an alarm while the old link has a backlog.
 _PROVISIONAL_OFFSET = max(_CLEAR_OFFSETS.values()) + 1
 
@@ -132,7 +134,7 @@ class SeriesTransfers:
             return transfer
         runs = list(self._find_open_runs(address, request.end, empty))
         start = min([request.start, *(r.run.samples[0].second - 1 for r in runs if r.run.samples)])
-        alarms = [a for each in _CONDITIONS for a in self._state.table.list_alarms(address, each)]
+        alarms = list_value_alarms(self._state.table, address)
         is_complete = not find_gaps(known, start, request.end)
         triggers = self._list_newest_triggers(address)
         return replace(
@@ -365,9 +367,8 @@ class SeriesTransfers:
     def _find_continued_alarms(self, address: int, end: int) -> dict[Condition, Alarm]:
         """Return the alarms that began before the move at `end`."""
         return {
-            condition: alarm
-            for condition in _CONDITIONS
-            for alarm in self._state.table.list_alarms(address, condition)
+            alarm.trigger.condition: alarm
+            for alarm in list_value_alarms(self._state.table, address)
             if alarm.started_at < end
         }
 
@@ -400,7 +401,7 @@ class SeriesTransfers:
         return list(runs.values())
 
     def _find_open_runs(self, address: int, end: int, empty: list[Range]) -> Iterator[OpenRun]:
-        for condition in _CONDITIONS:
+        for condition in READING_CONDITIONS:
             alarm = self._state.table.find_alarm(address, condition)
             runs = self._progress.runs.get(address, {}).get(condition)
             trigger = self._update.triggers[address].get(condition)

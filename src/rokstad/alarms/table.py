@@ -64,8 +64,11 @@ class AlarmTable:
         self._newest_addresses: dict[int, int] = {}
         # For each dam: the end of its last installation on the link.
         self._dam_ends: dict[str, float] = {}
-        # The summary of the stored readings, if they can have uncertain times.
+        # The summary of the stored readings, with their uncertain times and lost ranges.
         self.summary = LinkSummary()
+        # That of the last restore. A receiver may know the events that it has undone, so later
+        # ones have other ids. Their alarms keep theirs, which the receiver then corrects.
+        self.restore_revision = 0
         self._index_alarms(alarms)
 
     def set_series(self, series_by_address: Sequence[Series]) -> None:
@@ -325,6 +328,35 @@ class AlarmTable:
             self._record_event("raised", alarm, excursions[1].first, now)
         else:
             self._correct_alarm(previous, alarm, now)
+
+    def revise_alarm(self, previous: Alarm, alarm: Alarm, *, now: float) -> None:
+        """Replace `previous` after its readings have changed. Raise it again if it is worse."""
+        levels = [alarm.trigger.compute_level(each.peak.value or 0.0) for each in (previous, alarm)]
+        if (
+            alarm.occurrence_count > previous.occurrence_count
+            or alarm.is_active > previous.is_active
+            or alarm.is_cancelled < previous.is_cancelled
+            or _is_escalation(previous, alarm.trigger)
+            or (levels[1] > levels[0] and not alarm.is_open)
+        ):
+            alarm = replace(alarm, is_backfilled=not alarm.is_active, acknowledgement=None)
+            sample = alarm.last_raise if alarm.is_active else alarm.peak
+            self._record_event("raised", _inherit_urgency(previous, alarm), sample, now)
+        elif previous.is_active > alarm.is_active or alarm.is_cancelled > previous.is_cancelled:
+            event_type: EventType = "cancelled" if alarm.is_cancelled else "cleared"
+            self._record_event(event_type, alarm, Sample(alarm.cleared_at or 0), now)
+        else:
+            self._correct_alarm(previous, alarm, now)
+
+    def list_forgotten_alarms(self, address: int, condition: Condition) -> list[Alarm]:
+        """Return the alarms of `address` and `condition` that only the recent events have."""
+        known = {each.id for each in self.list_alarms(address, condition)}
+        logged = {
+            alarm.id: alarm
+            for event in self._log.get_committed_events()
+            if (alarm := event.alarm).address == address and alarm.trigger.condition == condition
+        }
+        return [each for each in logged.values() if each.id not in known]
 
     def index_known_alarms(self) -> dict[str, Alarm]:
         """Return the current alarms and those of the recent events, by id."""
@@ -679,6 +711,8 @@ class AlarmTable:
         if response is None or current:
             self.put_alarm(alarm)
         is_silent = alarm.shelf is not None and response is None
+        if self.restore_revision:
+            event_id += f".{self.restore_revision}"
         self._log.append_event(
             replace(event, alarm=alarm, is_silent=is_silent, derived_id=event_id)
         )

@@ -42,6 +42,8 @@ VALUE_CONDITIONS: tuple[Condition, ...] = (
     "high_high",
     "rate_of_change",
 )
+# The conditions that a reading raises.
+READING_CONDITIONS: tuple[Condition, ...] = (*VALUE_CONDITIONS, "invalid_value")
 # The default hysteresis in error bounds: two steps, so that noise of one step cannot clear.
 HYSTERESIS_BOUNDS = 4
 

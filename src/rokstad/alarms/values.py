@@ -7,7 +7,7 @@ from itertools import pairwise
 import numpy as np
 from msgspec.structs import replace
 
-from rokstad.alarms.boundaries import Boundary, RangeBoundaries, create_clear_boundary
+from rokstad.alarms.boundaries import Boundary, RangeBoundaries
 from rokstad.alarms.estimates import add_estimate, bound_estimates, replace_estimate
 from rokstad.alarms.excursions import (
     Excursion,
@@ -16,7 +16,7 @@ from rokstad.alarms.excursions import (
     find_boundary,
     find_excursions,
 )
-from rokstad.alarms.history import BlockHistory
+from rokstad.alarms.history import BlockHistory, list_input_ranges
 from rokstad.alarms.model import BUILT_IN_RULE, Condition, Sample, Trigger
 from rokstad.alarms.moves import OpenRun
 from rokstad.alarms.pairing import SeriesPairing
@@ -27,15 +27,17 @@ from rokstad.alarms.persistence import (
     extend_excursions,
 )
 from rokstad.alarms.recent_extremes import RecentExtremes
+from rokstad.alarms.revisions import revise_alarms
 from rokstad.alarms.rule_updates import RuleUpdate
 from rokstad.alarms.screening import compute_symbol_range
+from rokstad.alarms.table import select_most_severe
 from rokstad.alarms.triggers import (
     HYSTERESIS_BOUNDS,
-    VALUE_CONDITIONS,
+    READING_CONDITIONS,
     list_value_triggers,
     select_triggers,
 )
-from rokstad.arrays import BoolArray, FloatArray
+from rokstad.arrays import FloatArray
 from rokstad.codec.quantizer import INDEX_LIMIT, compute_step, reconstruct_values
 from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.ranges import (
@@ -43,17 +45,17 @@ from rokstad.protocol.ranges import (
     add_range,
     add_ranges,
     find_gaps,
-    remove_range,
     subtract_ranges,
 )
 from rokstad.protocol.records import Block, Envelope, SymbolRecord
-from rokstad.protocol.seconds import MAX_SECOND
 from rokstad.protocol.validity import get_validity
 from rokstad.protocol.value_batches import ValueBatch, ValueRecord
 from rokstad.series.continuity import StoredRanges
 from rokstad.series.register import find_installation
+from rokstad.series.stored import intersect_ranges
+from rokstad.storage.coverage import SensorRange
 
-_CLEARED_BY_READINGS = frozenset({*VALUE_CONDITIONS, "invalid_value", "no_data"})
+_CLEARED_BY_READINGS = frozenset({*READING_CONDITIONS, "no_data"})
 
 
 class ValueEvaluator:
@@ -202,7 +204,7 @@ class ValueEvaluator:
         is_invalid = get_validity(self._sensors[address]).find_invalid(values)
         # A range without a boundary is taken to clear the condition in its first second.
         if (
-            is_invalid.any()
+            (is_invalid | np.isinf(values)).any()
             or math.isnan(values[0])
             or self._table.is_active(address, "invalid_value")
             or any(
@@ -210,7 +212,7 @@ class ValueEvaluator:
                 for each in self._series[address]
             )
         ):
-            self._evaluate_validity(address, start, values, is_invalid, now)
+            self._apply_signal(address, *self._classify_validity(address, start, values), now)
             values = np.where(is_invalid, np.nan, values)
         for trigger in self.limits.get(address, ()):
             signal = self._classify_values(address, trigger, start, values, bounds)
@@ -321,25 +323,89 @@ class ValueEvaluator:
             extended = (replace(run, end=gap_ends.get(run.end, run.end)) for run in runs)
             runs[:] = [run for run in extended if find_gaps(evaluated, run.start - 1, run.end + 1)]
 
-    def rewind_series(self, address: int, second: int) -> None:
-        """Evaluate the seconds from `second` on again. The alarms stay as they are until then."""
-        progress, compared = self._progress, self._progress.compared.get(address)
-        for table in (progress.silent_since, progress.newest_seconds, progress.newest_readings):
-            table.pop(address, None)
-        progress.runs.get(self._series[address][-1].address, {}).clear()
-        for ranges in (progress.evaluated[address], *([compared.ranges] if compared else ())):
-            remove_range(ranges, second, MAX_SECOND)
-        by_condition = progress.boundaries.pop(address, {})
-        if not progress.evaluated[address]:
-            del progress.evaluated[address]
+    def list_revision_inputs(self, address: int, ranges: Sequence[Range]) -> list[SensorRange]:
+        """Return the disjoint ranges whose blocks `revise_readings` needs for `ranges`."""
+        trigger, inputs = self.rate_triggers.get(address), list[Range]()
+        sensor, window = self._sensors[address], trigger.window_seconds if trigger else 0
+        for start, end in ranges:
+            for _, *seconds in list_input_ranges(sensor, start, window, end - start):
+                add_range(inputs, *seconds)
+        evaluated = self._progress.evaluated.get(address, ())
+        return [(address, *each) for each in intersect_ranges(evaluated, inputs)]
+
+    def revise_readings(
+        self,
+        address: int,
+        ranges: Sequence[Range],
+        history: BlockHistory,
+        bounds: Mapping[SymbolRecord, FloatArray | None] | None = None,
+        *,
+        now: float,
+    ) -> None:
+        """Evaluate again those of the evaluated `ranges` that `history` has. See `revisions`."""
+        if not (ranges := intersect_ranges(history.ranges[address], ranges)):
             return
-        for condition, boundaries in by_condition.items():
-            for start, _ in progress.get_ranges(address, condition)[-1:]:
-                last = boundaries.find_boundary([(start, second)]) or create_clear_boundary(start)
-                boundaries.by_start = {k: v for k, v in boundaries.by_start.items() if k < start}
-                is_active = self._table.is_active(address, condition)
-                boundaries.by_start[start] = Boundary(last.first, is_active)
-                progress.boundaries.setdefault(address, {})[condition] = boundaries
+        parts = [(start, history.get_raw_values(address, start, end)) for start, end in ranges]
+        triggers, signals = zip(*(self._classify_validity(address, *e) for e in parts), strict=True)
+        self._revise_signals(address, select_most_severe(triggers), signals, now)
+        (start, end), (indices,) = ranges[-1], signals[-1].is_decisive.nonzero()
+        if end == self._progress.evaluated[address][-1][1]:
+            since = self._progress.silent_since.pop(address, end)
+            value_end = start + int(indices[-1]) + 1 if indices.size else min(since, start)
+            if value_end < end:
+                self._progress.silent_since[address] = value_end
+        validity, columns = get_validity(self._sensors[address]), []
+        for seconds, (start, values) in zip(ranges, parts, strict=True):
+            errors = history.join_columns(address, seconds, bounds.get) if bounds else None
+            valid_values = np.where(validity.find_invalid(values), np.nan, values)
+            columns.append((start, valid_values, errors if errors is None else np.fmax(errors, 0)))
+        for trigger in self.limits.get(address, ()):
+            limit_signals = [self._classify_values(address, trigger, *each) for each in columns]
+            self._revise_signals(address, trigger, limit_signals, now)
+        if rate := self.rate_triggers.get(address):
+            changes = [
+                (start, history.compute_changes(address, start, end, rate.window_seconds))
+                for start, end in intersect_ranges(self._progress.compared[address].ranges, ranges)
+            ]
+            if rate_signals := [self._classify_values(address, rate, *each) for each in changes]:
+                self._revise_signals(address, rate, rate_signals, now)
+
+    def _revise_signals(
+        self, address: int, trigger: Trigger, signals: Sequence[Signal], now: float
+    ) -> None:
+        """Replace what the seconds of `signals`, which are in order, have caused for `trigger`."""
+        condition, excursions, revised = trigger.condition, list[Excursion](), list[Range]()
+        evaluated = self._progress.get_ranges(address, condition)
+        by_condition = self._progress.boundaries.setdefault(address, {})
+        boundaries = by_condition.pop(condition, None) or RangeBoundaries()
+        alarm = self._table.find_active_alarm(address, condition)
+        for signal in signals:
+            start, end = signal.start, signal.start + signal.values.size
+            # One reading cannot show the persistence time that has raised an alarm.
+            is_raise = alarm and start == alarm.last_raise.second == end - 1
+            preceding = Run(start, start, is_raised=True) if is_raise else None
+            signal, runs = self._apply_persistence(address, trigger, signal, preceding)
+            is_active = bool(excursions) and excursions[-1].end is None
+            added = extend_excursions(find_excursions(trigger, signal, is_active=is_active), runs)
+            if is_active:
+                last = excursions.pop()
+                peak = trigger.select_peak(last.peak, added[0].peak)
+                added[0] = Excursion(last.first, peak, added[0].end)
+            excursions += added
+            add_range(revised, start, end)
+            boundaries.revise_range(evaluated, start, end, find_boundary(signal))
+        following = boundaries.find_boundary(each for each in evaluated if each[0] >= end)
+        if following and excursions and excursions[-1].end is None:
+            excursions[-1] = replace(excursions[-1], end=following.first.second)
+        table, is_newest = self._table, following is None
+        revise_alarms(table, address, trigger, excursions, revised, is_newest=is_newest, now=now)
+        if is_newest:
+            state = Boundary(Sample(end - 1), table.is_active(address, condition))
+            boundaries.revise_range(evaluated, end, end, state)
+        if boundaries.by_start:
+            by_condition[condition] = boundaries
+        elif not by_condition:
+            del self._progress.boundaries[address]
 
     def _classify_values(
         self,
@@ -363,19 +429,21 @@ class ValueEvaluator:
             add_ranges(ranges, self._stored.find_empty_ranges(sensor))
         return ranges
 
-    def _evaluate_validity(
-        self, address: int, start: int, values: FloatArray, is_invalid: BoolArray, now: float
-    ) -> None:
-        """An invalid value may be real, so it is as severe as the limits that it passes."""
+    def _classify_validity(
+        self, address: int, start: int, values: FloatArray
+    ) -> tuple[Trigger, Signal]:
+        """An invalid value may be real, so it is as severe as the limits that it passes.
+
+        An infinite one is compared with the limits too, but gives no formula a value.
+        """
+        is_invalid = get_validity(self._sensors[address]).find_invalid(values)
         is_critical = not self._sensors[address].formulas and any(
             limit.severity == "critical"
             and classify_values(limit, start, values).is_raising[is_invalid].any()
             for limit in self.limits.get(address, ())
         )
         trigger = Trigger("invalid_value", "critical" if is_critical else "warning", BUILT_IN_RULE)
-        self._apply_signal(
-            address, trigger, Signal(start, values, is_invalid, ~np.isnan(values)), now
-        )
+        return trigger, Signal(start, values, is_invalid | np.isinf(values), ~np.isnan(values))
 
     def _apply_persistence(
         self, address: int, trigger: Trigger, signal: Signal, preceding: Run | None

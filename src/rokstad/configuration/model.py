@@ -224,7 +224,7 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def register_revision(self) -> int:
         """Increases with each correction or restore, which alone can change a delivered row."""
-        return max(self.correction_revision, self.restore_revision, self.incarnation.number)
+        return max(self.correction_revision, self.last_restore_revision)
 
     @property
     def version(self) -> ConfigurationVersion:
@@ -252,6 +252,11 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     def incarnation(self) -> Incarnation:
         data = self.documents.get(_INCARNATION_KEY, b"")
         return Incarnation(int.from_bytes(data[:8]), int.from_bytes(data[8:]))
+
+    @property
+    def last_restore_revision(self) -> int:
+        """The revision that the last restore or forced recovery has begun, or 0."""
+        return max(self.restore_revision, self.incarnation.number)
 
     @property
     def user_documents(self) -> dict[str, bytes]:

@@ -10,7 +10,7 @@ from rokstad.protocol.value_batches import ValueRecord
 # About three minutes of a link, which is longer than a failover of the follower.
 _MAX_RECORD_COUNT = 1024
 # A critical crossing arrives as a block of at most this many seconds.
-_MAX_ALERT_SECONDS = 4
+MAX_ALERT_SECONDS = 4
 
 
 class EarlyRecords:
@@ -25,7 +25,7 @@ class EarlyRecords:
         urgent_end = self._urgent_end
         for record in records:
             if type(record) is Block:
-                is_urgent = record.end - record.start <= _MAX_ALERT_SECONDS
+                is_urgent = record.end - record.start <= MAX_ALERT_SECONDS
             elif isinstance(record, NewestReading | Envelope):
                 is_urgent = type(record) is Envelope
             else:

@@ -17,6 +17,7 @@ from rokstad.delivery.messages import LatestReport, NodeReport, SensorReport
 from rokstad.delivery.selection import Catalog, Selection
 from rokstad.delivery.times import MIN_SECOND, convert_optional_second, convert_to_datetime
 from rokstad.errors import InvalidInputError
+from rokstad.formulas.register import FormulaIndex
 from rokstad.protocol.inventory import (
     SensorInfo,
     get_radio_link,
@@ -116,6 +117,7 @@ def build_latest_list(
     reports: Mapping[str, Mapping[int, LatestReport]],
     max_age: int,
     annotations: AnnotationIndex,
+    formulas: FormulaIndex | None = None,
 ) -> views.LatestList:
     """Return a reading per sensor id, from the last of its installations that has one."""
     by_id = {sensor.sensor_id: views.LatestReading(sensor.sensor_id) for sensor in sensors}
@@ -158,7 +160,11 @@ def build_latest_list(
         if report.error_bound is not None:
             is_invalid = bool(get_exact_validity(sensor).find_invalid(np.array(report.value)))
         flags = annotations.find_annotations("flag", sensor, report.second, report.second + 1)
-        delay = compute_delay(newest[sensor.sensor_id], report.age)
+        sources = [newest[sensor.sensor_id]]
+        if formulas and sensor.formulas:
+            pieces = [each for each in formulas.list_pieces(sensor) if each.start <= report.second]
+            sources = [each.sensor for piece in pieces[-1:] for each in piece.inputs]
+        is_stale = any(_is_stale(e, compute_delay(e, report.age), max_age) for e in sources)
         time_error = 0 if value is None else report.time_error
         bound = sensor.error_bound if report.error_bound is None else report.error_bound
         by_id[sensor.sensor_id] = views.LatestReading(
@@ -173,7 +179,7 @@ def build_latest_list(
             if time_error
             else "ok",
             report.age,
-            is_stale=value is None or _is_stale(sensor, delay, max_age),
+            is_stale=value is None or is_stale,
             is_invalid=report.is_invalid or (value is not None and (is_invalid or bool(flags))),
             error_bound=None if math.isnan(bound) else bound,
             time_error_seconds=views.convert_to_json_float(convert_time_error(time_error)),

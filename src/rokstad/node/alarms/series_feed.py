@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing
 
-from rokstad.alarms.exact_series import fill_block, select_alarm_rows
+from rokstad.alarms.exact_series import BoundedBlocks, fill_block, select_alarm_rows
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.computed_stream import ComputedRun, ComputedSeries, ComputedStream
 from rokstad.delivery.messages import LinkDelta, LinkPoll, PollRequest
@@ -21,6 +21,8 @@ from rokstad.series.register import get_revision
 from rokstad.storage.coverage import SensorRange
 
 _Inventory = Mapping[str, Sequence[SensorInfo]]
+# An installation, one of its records, and the series that read it.
+InputRecord = tuple[SensorInfo, ValueRecord, list[ComputedSeries]]
 # The longest wait for any owner, after which the polls are sent to the current ones.
 _FETCH_SECONDS = 1.0
 
@@ -67,7 +69,7 @@ class InputFollower:
 
     def apply_answers(
         self,
-    ) -> tuple[dict[ComputedSeries, list[Range]], list[tuple[ComputedSeries, ValueRecord]]]:
+    ) -> tuple[dict[ComputedSeries, list[Range]], list[InputRecord]]:
         """Return each series' ranges whose entries have changed, and its inputs' early records."""
         deltas, self._deltas, stream = self._deltas, {}, self.stream
         changed = stream.apply_changes(
@@ -80,7 +82,8 @@ class InputFollower:
             self._early_sequences[link] = delta.early_sequence
             stream.apply_inputs(link, delta)
             for record in delta.early_records:
-                early += [(each, record) for each in stream.list_readers(link, record.stream_id)]
+                gauge = self.inventory[link][record.stream_id]
+                early.append((gauge, record, stream.list_readers(link, gauge.address)))
         return changed, early
 
     def resume_polls(self) -> None:
@@ -96,16 +99,20 @@ class SeriesFeed(ReadingFeed):
         self, ranges: Iterable[SensorRange], max_readings: int | None = None
     ) -> list[Block]:
         """Return `ranges`, up to any undecoded input. A second without a row has no sample."""
-        return [
-            fill_block(run.series.sensor.address, select_alarm_rows(run), run.start, run.end)[0]
-            for run in await self.read_runs(ranges)
-        ]
+        return list(await self.read_bounded_blocks(ranges))
 
-    async def read_runs(self, ranges: Iterable[SensorRange]) -> list[ComputedRun]:
-        """Return the rows of `ranges`, or raise UnavailableError if an input has no owner."""
-        inventory = self._context.configuration.links
-        sensors = inventory[self._owned.link]
+    async def read_bounded_blocks(self, ranges: Iterable[SensorRange]) -> BoundedBlocks:
+        """Like `read_blocks`, with their error bounds."""
+        sensors = self._context.configuration.links[self._owned.link]
         series = (ComputedSeries(sensors[address], start, end) for address, start, end in ranges)
+        return dict(
+            fill_block(run.series.sensor.address, select_alarm_rows(run), run.start, run.end)
+            for run in await self.read_runs(series)
+        )
+
+    async def read_runs(self, series: Iterable[ComputedSeries]) -> list[ComputedRun]:
+        """Return the rows of `series`, or raise UnavailableError if an input has no owner."""
+        inventory = self._context.configuration.links
         stream, runs = ComputedStream(inventory, series, 0), list[ComputedRun]()
         # The polls whose positions have no rows yet.
         empty_polls: set[tuple[str, bytes]] = set()

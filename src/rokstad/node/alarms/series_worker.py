@@ -2,30 +2,36 @@
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 
-from rokstad.alarms import exact_series
+from rokstad.alarms import early_rows, exact_series
 from rokstad.alarms.exact_series import BoundedRecords, get_recent_start, has_radio_input
-from rokstad.alarms.model import Alarm
+from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.monitor import LinkMonitor
+from rokstad.alarms.triggers import READING_CONDITIONS
 from rokstad.delivery.computed_stream import ComputedSeries
 from rokstad.delivery.serving.owned import ServedLinks
 from rokstad.errors import UnavailableError
 from rokstad.formulas.register import get_formula_index
-from rokstad.formulas.rows import NO_READING
-from rokstad.node.alarms.series_feed import InputFollower, SeriesFeed
-from rokstad.node.alarms.worker import LinkWorker, WorkerResources
+from rokstad.formulas.rows import Rows, concatenate_rows
+from rokstad.node.alarms.series_feed import InputFollower, InputRecord, SeriesFeed
+from rokstad.node.alarms.worker import MAX_REVISED_SECONDS, LinkWorker, WorkerResources
 from rokstad.ownership.events import OwnedLink
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range, add_ranges, has_second
+from rokstad.protocol.ranges import Range
 from rokstad.protocol.records import Envelope
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.value_batches import ValueRecord
 from rokstad.series.register import find_changed_ranges
+from rokstad.storage.coverage import SensorRange
 
 # The seconds that are evaluated before other tasks run.
 _MAX_BATCH_SECONDS = 300_000
+# Revising a range takes as long as this many more of its seconds.
+_SERIES_SECONDS = 2000
 
 
 class SeriesWorker(LinkWorker):
@@ -45,10 +51,15 @@ class SeriesWorker(LinkWorker):
         self._series_starts: dict[ComputedSeries, int] = {}
         # By address: all seconds of a series of entries. No radio is to supply any of them.
         self._empty_ranges: dict[int, list[Range]] = {}
+        # By address: the first second that a change of entries has affected, or MAX_SECOND after
+        # any other change. The checkpoint has the former revisions until these are evaluated.
+        self._changed_starts: dict[int, int] = {}
+        self._register_revision: int | None = None
 
     def _load_state(self, group: asyncio.TaskGroup) -> None:
         super()._load_state(group)
         self._group, self._follower = group, None
+        self._changed_starts.clear()
 
     def _get_stored_ranges(self) -> tuple[Mapping[int, list[Range]], Mapping[int, list[Range]]]:
         return self.state.progress.evaluated, self._empty_ranges
@@ -57,12 +68,13 @@ class SeriesWorker(LinkWorker):
         try:
             follower = await self._update_follower(monitor)
             changed, early = follower.apply_answers()
-            is_revised = await self._revise_series(monitor, changed)
-            if is_revised or follower.entry_revisions != self.state.progress.entry_revisions:
-                self.state.progress.entry_revisions = follower.entry_revisions.copy()
-                self.committer.request_commit()
-            if is_revised or not await self._evaluate_runs(monitor, follower, early):
+            self._note_changes({series: ranges[0][0] for series, ranges in changed.items()})
+            await self._revise_series(monitor, follower)
+            pending_count = len(self._changed_starts)
+            if not await self._evaluate_runs(monitor, follower, early):
                 self._stop_follower()
+            if len(self._changed_starts) > pending_count:
+                await self._revise_series(monitor, follower)
         except UnavailableError:
             self._stop_follower()  # The next one continues from what has been evaluated.
             raise
@@ -106,29 +118,22 @@ class SeriesWorker(LinkWorker):
             self.state.table.clear_alarm(
                 address, "no_data", second, now=time.time(), is_cancelled=True
             )
-            monitor.values.rewind_series(address, MIN_SECOND)
+            progress.forget_series(address)
         progress.entered_addresses = entered
         self._empty_ranges.clear()
         self._empty_ranges.update((address, [(MIN_SECOND, MAX_SECOND)]) for address in entered)
         self._skip_old_entries(monitor, sensors)
-
-        def create_follower() -> InputFollower:
-            self._series_starts = {}
-            for each in sensors:
-                evaluated = progress.evaluated.get(each.address, ())
-                self._series_starts |= exact_series.list_unevaluated_parts(index, each, evaluated)
-            return InputFollower(inventory, self._series_starts, progress.entry_revisions)
-
-        follower, revision = create_follower(), progress.register_revision
+        self._series_starts, self._early_rows = {}, early_rows.EarlyRows()
+        for each in sensors:
+            evaluated = progress.evaluated.get(each.address, ())
+            self._series_starts |= exact_series.list_unevaluated_parts(index, each, evaluated)
+        follower = InputFollower(inventory, self._series_starts, progress.entry_revisions)
+        stream, revision = follower.stream, progress.register_revision
         if revision is not None and revision < configuration.register_revision:
-            stream = follower.stream
-            changed = stream.map_changes(find_changed_ranges(stream.list_inputs(), revision))
-            for series in stream.series:
-                for ranges in find_changed_ranges([series.sensor], revision).values():
-                    add_ranges(changed.setdefault(series, []), ranges)
-            if await self._revise_series(monitor, changed):
-                follower = create_follower()
-        progress.register_revision = configuration.register_revision
+            changed = [*stream.map_changes(find_changed_ranges(stream.list_inputs(), revision))]
+            changed += (e for e in stream.series if find_changed_ranges([e.sensor], revision))
+            self._note_changes(dict.fromkeys(changed, MAX_SECOND))
+        self._register_revision = configuration.register_revision
         self._follower, self._follower_inputs = follower, self._inputs
         self._follower_task = self._group.create_task(
             follower.run(self._context, self._request_step)
@@ -143,68 +148,53 @@ class SeriesWorker(LinkWorker):
                     sensor.address, MIN_SECOND, get_recent_start(sensor, now)
                 )
 
-    async def _revise_series(
-        self, monitor: LinkMonitor, changed: Mapping[ComputedSeries, Sequence[Range]]
-    ) -> bool:
-        """Take changes of evaluated rows, and return whether the follower has passed any.
-
-        An active alarm is cancelled if the reading that raised it no longer does. If that one or
-        the newest has changed, the newest is evaluated again.
-        """
-        state, now, is_revised = self.state, time.time(), False
-        alarms, revised = dict[str, Alarm](), dict[int, SensorInfo]()
-        for series, ranges in changed.items():
+    def _note_changes(self, starts: Mapping[ComputedSeries, int]) -> None:
+        for series, start in starts.items():
             address = series.sensor.address
-            if not (evaluated := state.progress.evaluated.get(address)):
-                continue
-            end = max(evaluated[-1][1], series.position)
-            is_revised |= ranges[0][0] < end and ranges[-1][1] > evaluated[0][1]
-            for alarm in exact_series.iterate_value_alarms(state, address):
-                if has_second(ranges, alarm.last_raise.second):
-                    alarms[alarm.id], revised[address] = alarm, series.sensor
-            if has_second(ranges, evaluated[-1][1] - 1):
-                revised[address] = series.sensor
-        starts = await self._find_newest_starts(revised)
-        seconds = [(each.address, each.last_raise.second) for each in alarms.values()]
-        # An input without an owner must neither cancel an alarm nor delay those of other sensors.
-        with suppress(UnavailableError):
-            blocks = await self.feed.read_blocks((address, s, s + 1) for address, s in seconds)
-            for alarm in alarms.values():
-                if not exact_series.is_raise_unchanged(alarm, blocks):
-                    self._cancel_alarm(alarm, now)
-        for address, start in starts.items():
-            monitor.values.rewind_series(address, start)
-        return is_revised or bool(revised)
+            evaluated = self.state.progress.evaluated.get(address)
+            if evaluated and (start < evaluated[-1][1] or start == MAX_SECOND):
+                self._changed_starts[address] = min(start, self._changed_starts.get(address, start))
 
-    def _cancel_alarm(self, alarm: Alarm, now: float) -> None:
-        address, condition = alarm.address, alarm.trigger.condition
-        second = self.state.progress.evaluated[address][-1][1] - 1
-        self.state.table.clear_alarm(address, condition, second, now=now, is_cancelled=True)
-
-    async def _find_newest_starts(self, sensors: Mapping[int, SensorInfo]) -> dict[int, int]:
-        """Return a second from which each sensor has the last of its evaluated samples."""
-        now, starts, ranges = time.time(), {}, []
-        for address, sensor in sensors.items():
-            end = self.state.progress.evaluated[address][-1][1]
-            if address in self._empty_ranges:
-                starts[address] = end - 1
-                ranges.append((address, get_recent_start(sensor, now), end))
-            else:
-                starts[address] = max(end - sensor.interval_seconds, MIN_SECOND + 1)
-        with suppress(UnavailableError):
-            for run in await self.feed.read_runs(ranges):
-                if (seconds := run.rows.seconds[run.rows.states != NO_READING]).size:
-                    starts[run.series.sensor.address] = int(seconds[-1])
-        return starts
+    async def _revise_series(self, monitor: LinkMonitor, follower: InputFollower) -> None:
+        """Evaluate changed rows again, for as many series as a step may take."""
+        progress, values, sensors = self.state.progress, monitor.values, monitor.sensors
+        revised, inputs, second_count = dict[int, list[Range]](), list[SensorRange](), 0
+        for address, start in self._changed_starts.items():
+            if second_count >= MAX_REVISED_SECONDS:
+                break
+            is_entered = address in self._empty_ranges
+            revised[address] = exact_series.find_changed_seconds(
+                self.state, sensors[address], start, is_entered=is_entered, now=time.time()
+            )
+            inputs += (own_inputs := values.list_revision_inputs(address, revised[address]))
+            second_count += sum(end - start + _SERIES_SECONDS for _, start, end in own_inputs)
+        try:
+            blocks = await self.feed.read_bounded_blocks(inputs) if inputs else {}
+        except UnavailableError:
+            # An input without an owner must neither cancel an alarm nor delay those of others.
+            self._changed_starts |= {each: self._changed_starts.pop(each) for each in revised}
+            return
+        history, bounds = BlockHistory(blocks, sensors), BoundedRecords(blocks.items())
+        with self._merger.omit_repeats():
+            for address, ranges in revised.items():
+                values.revise_readings(address, ranges, history, bounds, now=time.time())
+                del self._changed_starts[address]
+        revisions = follower.entry_revisions, self._register_revision
+        if self._changed_starts:
+            self.feed.wakeup.set()
+        elif revisions != (progress.entry_revisions, progress.register_revision):
+            progress.entry_revisions, progress.register_revision = revisions[0].copy(), revisions[1]
+            self.committer.request_commit()
 
     async def _evaluate_runs(
         self,
         monitor: LinkMonitor,
         follower: InputFollower,
-        early: Sequence[tuple[ComputedSeries, ValueRecord]],
+        early: Sequence[InputRecord],
     ) -> bool:
         """Evaluate the next rows, and return whether `follower` can continue."""
         evaluated, now = self.state.progress.evaluated, time.time()
+        newest_readings = self.state.progress.newest_readings
         runs, batch, second_count = follower.stream.compute_runs(), BoundedRecords(), 0
         if started := [each for each in runs if each.series.sensor.address not in evaluated]:
             for run in started:
@@ -215,11 +205,11 @@ class SeriesWorker(LinkWorker):
             return False
         for run in runs:
             rows = exact_series.select_alarm_rows(run, get_recent_start(run.series.sensor, now))
-            if run.series.sensor.address in self._empty_ranges:
-                # A row that lacks an input stays unevaluated, since that can be entered later.
-                rows = rows.select_rows(rows.states != NO_READING)
             if not rows.seconds.size:
                 continue
+            for reading in newest_readings.get(run.series.sensor.address, ()):
+                if len(run.inputs) > 1 and run.start <= reading.second < run.end:
+                    self._note_changes({run.series: reading.second})  # It was provisional.
             for block, bounds in exact_series.convert_to_blocks(
                 run.series.sensor.address, rows
             ).items():
@@ -229,14 +219,11 @@ class SeriesWorker(LinkWorker):
                     batch, second_count = {}, 0
                     await asyncio.sleep(0)
         envelopes = []
-        for series, record in early:
-            if not (series.piece and series.sensor.address in evaluated):
-                continue
-            if result := exact_series.convert_early_record(series.sensor, series.piece, record):
-                if isinstance(result[0], Envelope):
-                    envelopes.append(result[0])
-                else:
-                    batch[result[0]] = result[1]
+        for record, bounds in await self._convert_early_records(monitor, early):
+            if isinstance(record, Envelope):
+                envelopes.append(record)
+            else:
+                batch[record] = bounds
         await self._evaluate_batch(monitor, batch, envelopes)
         for run in runs:
             self._close_gaps(monitor, run.series, now)
@@ -244,19 +231,40 @@ class SeriesWorker(LinkWorker):
                 exact_series.check_computed_silence(self.state, run, monitor.triggers[address], now)
         return True
 
+    async def _convert_early_records(
+        self, monitor: LinkMonitor, early: Sequence[InputRecord]
+    ) -> list[early_rows.EarlyRecord]:
+        """Return what the inputs' records that follow a gap mean for their readers."""
+        records, combined = list[early_rows.EarlyRecord](), dict[ComputedSeries, None]()
+        for gauge, record, readers in early:
+            for series in readers:
+                if not (series.piece and series.sensor.address in self.state.progress.evaluated):
+                    continue
+                if len(series.piece.inputs) > 1:
+                    self._early_rows.add_record(gauge, record)
+                    combined[series] = None
+                elif converted := early_rows.convert_record(series.sensor, series.piece, record):
+                    records.append(converted)
+        parts = defaultdict[early_rows.InputKey, list[Rows]](list)
+        if inputs := self._early_rows.list_stored_inputs(combined):
+            with suppress(UnavailableError):
+                for run in await self.feed.read_runs(inputs):
+                    parts[early_rows.get_input_key(run.series.sensor)].append(run.rows)
+        stored = {key: concatenate_rows(each) for key, each in parts.items()}
+        for series in combined:
+            limits = monitor.values.limits.get(address := series.sensor.address, ())
+            is_active = partial(self.state.table.is_active, address)
+            records += self._early_rows.compute_records(series, stored, limits, is_active)
+        return records
+
     def _close_gaps(self, monitor: LinkMonitor, series: ComputedSeries, now: float) -> None:
         """Count the seconds that `series` has passed without a row as evaluated."""
-        address, gap_count = series.sensor.address, exact_series.OPEN_GAP_COUNT
-        if address in self._empty_ranges:
-            if len(ranges := self.state.progress.evaluated[address]) > gap_count + 1:
-                monitor.values.skip_seconds(address, MIN_SECOND, ranges[-gap_count - 1][0])
-            return
-        is_last = series.end == MAX_SECOND
+        address, is_last = series.sensor.address, series.end == MAX_SECOND
         end = series.position if series.piece or is_last else series.end
         monitor.values.skip_seconds(address, self._series_starts[series], end)
-        if is_last and series.piece is None:  # An input was retired.
-            for alarm in list(exact_series.iterate_value_alarms(self.state, address)):
-                self._cancel_alarm(alarm, now)
+        has_retired_input = is_last and series.piece is None and address not in self._empty_ranges
+        for condition in READING_CONDITIONS if has_retired_input else ():
+            self.state.table.clear_alarm(address, condition, end - 1, now=now, is_cancelled=True)
 
     async def _evaluate_batch(
         self, monitor: LinkMonitor, batch: BoundedRecords, envelopes: Sequence[Envelope] = ()

@@ -60,6 +60,8 @@ _Conditions = tuple[list[Sequence[AlarmCondition] | None], list[AlarmCondition]]
 _OVERDUE_COMMIT_SECONDS = 10
 # An answer has no further state transfer once it has this many seconds of readings.
 _MAX_TRANSFER_SECONDS = 200_000
+# A step begins no further revision once it has evaluated this many seconds again.
+MAX_REVISED_SECONDS = 500_000
 
 _READING_TYPES = frozenset({Block, NewestReading})
 
@@ -94,6 +96,8 @@ class LinkWorker(LinkEvaluator):
         self._time_estimator = LinkTimeEstimator(resources.context, owned.link)
         # The inventory and the rules that the monitor has.
         self._inputs: tuple[Sequence[SensorInfo], Sequence[Rule]] | None = None
+        # The addresses whose edited valid range has yet to be applied.
+        self._revalidated_addresses: list[int] = []
         # So many records at the start of the feed's queue have passed the screen.
         self._screen, self._screened_count = RecordScreen(), 0
         # The monotonic time of the last queued readings, and the link time at which a source's
@@ -231,9 +235,11 @@ class LinkWorker(LinkEvaluator):
         skips_sources = self._skips_sources and not self._is_new_period
         self._due_time, self._skips_sources, inputs = -math.inf, False, self._inputs
         self._update_channels()
+        self.state.table.restore_revision = self._context.configuration.last_restore_revision
         await self._merger.load_branch()
         monitor, feed, owned = await self._update_monitor(), self.feed, self.owned
         await self._publish_limits(monitor.critical_indices)
+        await self._revalidate_readings(monitor)
         await self._evaluate_series(monitor)
         is_deferred = self._merger.poll_deferral()
         feed.is_behind &= not is_deferred
@@ -298,6 +304,23 @@ class LinkWorker(LinkEvaluator):
             vote_time = self._time_estimator.next_vote_time if needs_vote else math.inf
             self._due_time = min(time.monotonic() + due_second - link_second, vote_time)
         return not has_more
+
+    async def _revalidate_readings(self, monitor: LinkMonitor) -> None:
+        """Apply edited valid ranges, to as many readings as a step may take."""
+        second_count = 0
+        for address in self._revalidated_addresses.copy():
+            if second_count >= MAX_REVISED_SECONDS:
+                return self.feed.wakeup.set()
+            ranges = monitor.find_revalidated_ranges(address)
+            second_count += sum(end - start for start, end in ranges)
+            # A damaged block must not delay the alarms of new readings.
+            with suppress(UnavailableError):
+                inputs = monitor.values.list_revision_inputs(address, ranges)
+                blocks = await self.feed.read_blocks(inputs)
+                with self._merger.omit_repeats():
+                    monitor.revalidate_readings(address, ranges, blocks, now=time.time())
+                self._revalidated_addresses.remove(address)
+                self.committer.request_commit()
 
     async def _evaluate_series(self, monitor: LinkMonitor) -> None:
         """Evaluate the rows that are not among the link's records."""
@@ -368,6 +391,7 @@ class LinkWorker(LinkEvaluator):
                 )
         is_change, self._monitor, self._inputs = self._monitor is not None, monitor, inputs
         await self._publish_limits(monitor.critical_indices)
+        self._revalidated_addresses = monitor.list_revalidated_addresses()
         if is_change:
             # A successor must not apply the new rules to readings already evaluated.
             await self.committer.commit_state()

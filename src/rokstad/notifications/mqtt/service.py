@@ -15,7 +15,7 @@ import msgspec
 import pyarrow.compute as pc
 import structlog
 
-from rokstad.alarms.exact_series import RECENT_SECONDS
+from rokstad.alarms.revisions import RECENT_SECONDS
 from rokstad.context.documents import DocumentHandle
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.cursor import LATEST, Cursor, SensorPosition, decode_cursor, encode_cursor

@@ -19,6 +19,7 @@ from rokstad.delivery.serving.calls import NODE_HEALTH
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.delivery.times import parse_time_range
 from rokstad.errors import UnavailableError
+from rokstad.formulas.register import get_formula_index
 from rokstad.web.api.admission import Admission, Reservations
 from rokstad.web.api.parameters import GapParameters, LatestParameters, SelectionParameters
 from rokstad.web.api.responses import encode_json_response
@@ -82,8 +83,9 @@ def create_overview_router(
             request = GatherRequest(group_addresses(predecessors), is_partial=parameters.partial)
             replies |= await calls.gather_from_owners(context, calls.LATEST, request)
             sensors = await run_function(overview.merge_installations, sensors, predecessors)
+        arguments = max_age, annotations, get_formula_index(context.configuration.links)
         return await encode_body(
-            partial(overview.build_latest_list, sensors, replies, max_age, annotations), input_links
+            partial(overview.build_latest_list, sensors, replies, *arguments), input_links
         )
 
     @router.get("/gaps", response_model=views.GapList)

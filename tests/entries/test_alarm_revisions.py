@@ -1,0 +1,253 @@
+"""Alarms after readings have changed, and of formulas whose inputs are in a backlog."""
+
+import math
+import random
+from itertools import groupby
+
+import pytest
+from msgspec.structs import replace
+
+from rokstad.alarms.rules import LimitRule, RateOfChangeRule
+from rokstad.configuration.model import Incarnation
+from rokstad.delivery.messages import GatherRequest
+from rokstad.delivery.overview import build_latest_list
+from rokstad.formulas.register import get_formula_index
+from rokstad.protocol.records import Envelope, NewestReading
+from tests.entries.test_alarms import (
+    DAY,
+    NOW,
+    SENSORS,
+    acknowledge_alarms,
+    create_node,
+    list_occurrences,
+)
+from tests.support.entries import AUTHOR
+from tests.support.live import GROUP, LiveNode
+
+SECONDS = [NOW - 3 * DAY + 3600 * index for index in range(12)]
+
+
+def edit_sensor(node, sensor_id, **fields):
+    sensor, links = node.find_sensor(sensor_id), node.context.configuration.links
+    edited = tuple(replace(e, **fields) if e is sensor else e for e in links[sensor.link])
+    node.set_configuration(replace(node.context.configuration, links=links | {sensor.link: edited}))
+
+
+@pytest.mark.parametrize("is_failover", [False, True])
+@pytest.mark.parametrize(("sensor_id", "expression"), [("level", None), ("c", '"level" + 1')])
+async def test_correction_of_an_earlier_entry_raises_and_its_reversal_cancels(
+    sensor_id, expression, is_failover
+):
+    node = await create_node(sensor_id, expression, high=10)
+    await node.enter_rows(*(("level", second, 1.0) for second in SECONDS))
+    assert await node.evaluate_alarms() == []
+    await node.workers[GROUP].committer.commit_state()
+    for value, event_type, index in [
+        (12.0, "raised", 1),
+        (2.0, "cancelled", 2),
+        (13.0, "raised", 1),
+    ]:
+        await node.enter_rows(("level", SECONDS[1], value), is_correction=True)
+        if is_failover:
+            node.begin_epoch()
+        assert await node.evaluate_alarms() == [(sensor_id, "high", event_type, SECONDS[index])]
+    assert list_occurrences(node) == [("high", SECONDS[1], SECONDS[2], 1)]
+
+
+async def test_correction_repeats_no_acknowledged_occurrence():
+    node = await create_node("level", high=10)
+    for index, second in enumerate(SECONDS):
+        await node.enter_rows(("level", second, 12.0 if index % 3 == 1 else 1.0))
+        await node.evaluate_alarms()
+        acknowledge_alarms(node)
+    await node.evaluate_alarms()
+    await node.enter_rows(("level", SECONDS[0], 2.0), is_correction=True)
+    assert await node.evaluate_alarms() == []
+    await node.enter_rows(("level", SECONDS[4], 50.0), is_correction=True)
+    assert await node.evaluate_alarms() == [("level", "high", "raised", SECONDS[4])]
+
+
+async def test_correction_raises_a_rate_of_change():
+    node = await create_node("level")
+    node.rules = (RateOfChangeRule(name="rate", sensor="level", max_change=5, window_seconds=3600),)
+    await node.enter_rows(*(("level", second, 1.0) for second in SECONDS))
+    assert await node.evaluate_alarms() == []
+    await node.enter_rows(("level", SECONDS[3], 9.0), is_correction=True)
+    await node.evaluate_alarms()
+    assert list_occurrences(node) == [("rate_of_change", SECONDS[3], SECONDS[5], 1)]
+
+
+async def test_corrected_entry_that_a_formula_holds_raises_for_the_earlier_radio_rows():
+    node = LiveNode(SENSORS)
+    node.set_formula("c", '"p" - "level"', max_age=1000)
+    node.rules = (LimitRule(name="limit", sensor="c", high=20),)
+    await node.enter_rows(("level", 0, 15.0))
+    await node.collect_values("p", 0, [0])
+    await node.evaluate_alarms()
+    await node.collect_values("p", 1, [0] * 9 + [30] * 5 + [0] * 5)
+    assert await node.evaluate_alarms() == []
+    await node.enter_rows(("level", 0, 1.5), is_correction=True)
+    await node.evaluate_alarms()
+    assert list_occurrences(node) == [("high", 10, 15, 1)]
+
+
+@pytest.mark.parametrize("seed", range(12))
+async def test_alarm_equals_one_pass_after_random_entries_corrections_and_withdrawals(seed):
+    rng, values = random.Random(seed), {}
+    sensor_id, expression = rng.choice([("level", None), ("c", '"level" + 1')])
+    node = await create_node(sensor_id, expression, high=10)
+    for _ in range(25):
+        second, value = rng.choice(SECONDS), rng.choice([1.0, 2.0, 20.0, 21.0, None])
+        if value is not None:
+            await node.enter_rows(("level", second, value), is_correction=second in values)
+            values[second] = value
+        elif values.pop(second, None):
+            await node.writer.withdraw_entries("level", second, second + 1, AUTHOR)
+        if rng.random() < 0.2:
+            node.begin_epoch()
+        await node.evaluate_alarms()
+        rows = sorted(values.items())
+        runs = [list(run) for is_high, run in groupby(rows, lambda row: row[1] > 10) if is_high]
+        actual = list_occurrences(node)
+        assert bool(actual) == bool(runs)
+        if runs:
+            end = next((second for second, _ in rows if second > runs[-1][-1][0]), None)
+            expected = "high", runs[0][0][0], end, len(runs)
+            # A new entry continues the count of a cancelled alarm, until the next revision.
+            assert actual[0][2] == end and actual[0][3] >= len(runs)
+    await node.enter_rows(("level", SECONDS[0] - 1, 1.0))
+    await node.evaluate_alarms()
+    assert list_occurrences(node) == ([expected] if runs else [])
+
+
+async def test_wider_valid_range_raises_for_earlier_readings_and_cancels_their_alarm():
+    node = await create_node("p", high=20)
+    edit_sensor(node, "p", valid_max=25)
+    await node.collect_values("p", 0, [0, 22, 0, 0, 30, 30, 0, 30, 0])
+    await node.evaluate_alarms()
+    assert list_occurrences(node, "L") == [("invalid_value", 4, 8, 2), ("high", 1, 2, 1)]
+    edit_sensor(node, "p", valid_max=100)
+    assert await node.evaluate_alarms() == [
+        ("p", "invalid_value", "cancelled", 8),
+        ("p", "high", "raised", 4),
+    ]
+    assert list_occurrences(node, "L") == [("high", 1, 8, 3)]
+    node.begin_epoch()
+    assert await node.evaluate_alarms() == []
+
+
+async def test_infinite_reading_of_the_only_input_of_a_formula_is_an_alarm():
+    node = await create_node("c", '2 * "p"', high_high=100)
+    await node.collect_values("p", 0, [0, math.inf])
+    node.begin_epoch()
+    assert await node.evaluate_alarms() == [("p", "invalid_value", "raised", 1)]
+
+
+@pytest.mark.parametrize(
+    ("expression", "is_stale"), [('2 * "level"', False), ('2 * "weekly"', False), ('2 * "p"', True)]
+)
+async def test_formula_is_stale_only_if_an_input_is_due(expression, is_stale):
+    node = await create_node("c", expression)
+    await node.enter_rows(("level", NOW - DAY, 1.0), ("weekly", NOW - DAY, 1.0))
+    await node.collect_values("p", 0, [1])
+    node.owned_links["L"].second = 1000
+    sensor, index = node.find_sensor("c"), get_formula_index(node.context.configuration.links)
+    replies, _ = await node.delivery.answers.gather_latest(GatherRequest({GROUP: [sensor.address]}))
+    body = build_latest_list([sensor], replies, 60, node.delivery.get_annotations(), index)
+    assert body.readings[0].value is not None and body.readings[0].is_stale == is_stale
+
+
+async def test_crossing_after_a_restore_has_the_same_alarm_id_and_another_event_id():
+    events = []
+    for incarnation in (Incarnation(), Incarnation(NOW, 1)):
+        node = await create_node("p", high=20)
+        node.set_configuration(node.context.configuration.replace_incarnation(incarnation))
+        await node.collect_values("p", 0, [0, 30])
+        await node.evaluate_alarms()
+        events += node.events
+    assert events[0].alarm.id == events[1].alarm.id and events[0].id != events[1].id
+
+
+async def create_backlog(expression='"p" - "baro"'):
+    node = await create_node("c", expression, high=20)
+    for sensor_id in ("p", "baro"):
+        await node.collect_values(sensor_id, 0, [0])
+    assert await node.evaluate_alarms() == []
+    return node
+
+
+async def add_newest_readings(node, *readings):
+    events = []
+    for link, second, value in readings:
+        await node.write_records(link, [NewestReading(0, second, value)])
+        events += await node.evaluate_alarms()
+    return events
+
+
+async def test_newest_reading_raises_with_the_stored_row_of_a_current_input():
+    node = await create_backlog()
+    await node.collect_values("baro", 1, [0] * 4999 + [-30] + [0] * 500)
+    assert await add_newest_readings(node, ("L", 4900, 0), ("L", 5000, 0)) == [
+        ("c", "high", "raised", 5000)
+    ]
+
+
+async def test_newest_reading_raises_with_a_held_entry():
+    node = LiveNode(SENSORS)
+    node.set_formula("c", '"p" - "weekly"')
+    node.rules = (LimitRule(name="limit", sensor="c", high=20),)
+    await node.enter_rows(("weekly", 0, 1.0), ("weekly", 4000, 5.0))
+    await node.collect_values("p", 0, [0])
+    await node.evaluate_alarms()
+    events = await add_newest_readings(node, ("L", 4900, 22), ("L", 5000, 26))
+    assert events == [("c", "high", "raised", 5000)]
+
+
+async def test_newest_readings_of_different_seconds_raise_and_the_backlog_corrects_the_start():
+    node = await create_backlog()
+    readings = [("L", 1000, 0), ("M", 1050, 1), ("L", 1100, 30), ("M", 1150, 2)]
+    assert await add_newest_readings(node, *readings) == []
+    assert await add_newest_readings(node, ("L", 1200, 30)) == [("c", "high", "raised", 1150)]
+    await node.collect_values("p", 1, [0] * 1069 + [30] * 200 + [0] * 30)
+    await node.collect_values("baro", 1, [1] * 1299)
+    assert "raised" not in [event[2] for event in await node.evaluate_alarms()]
+    assert list_occurrences(node) == [("high", 1070, 1270, 1)]
+
+
+async def test_inputs_that_move_together_raise_nothing_in_a_backlog():
+    node = await create_backlog()
+    readings = [("LM"[index % 2], 1000 + 50 * index, 30 * index) for index in range(12)]
+    assert await add_newest_readings(node, *readings) == []
+
+
+@pytest.mark.parametrize("is_failover", [False, True])
+async def test_backlog_cancels_the_alarm_of_a_wrong_provisional_row(is_failover):
+    node = await create_backlog()
+    readings = [("L", 1000, 30), ("M", 1050, 0), ("L", 1100, 30), ("M", 1150, 0)]
+    assert await add_newest_readings(node, *readings) == [("c", "high", "raised", 1100)]
+    if is_failover:
+        node.begin_epoch()
+    values = [30 * (second in (1000, 1100)) for second in range(1, 1300)]
+    for sensor_id in ("p", "baro"):
+        await node.collect_values(sensor_id, 1, values)
+    assert (await node.evaluate_alarms())[-1][2] == "cancelled"
+    assert list_occurrences(node) == []
+
+
+async def test_backlog_raises_for_the_second_of_a_provisional_row():
+    node = await create_backlog()
+    await add_newest_readings(node, ("L", 1000, 0), ("M", 1050, 0), ("L", 1100, 0), ("M", 1150, 0))
+    await node.collect_values("p", 1, [0] * 1299)
+    await node.collect_values("baro", 1, [-30 * (second == 1100) for second in range(1, 1300)])
+    await node.evaluate_alarms()
+    assert list_occurrences(node) == [("high", 1100, 1101, 1)]
+
+
+@pytest.mark.parametrize(("baro_maximum", "is_raised"), [(5, True), (60, False)])
+async def test_envelopes_raise_if_they_prove_a_crossing(baro_maximum, is_raised):
+    node = await create_backlog()
+    await node.write_records("L", [Envelope(0, 1, 400, 0, 70, 0, 399, True)])
+    await node.write_records("M", [Envelope(0, 1, 410, 0, baro_maximum, 0, 409, True)])
+    await node.evaluate_alarms()
+    await add_newest_readings(node, ("L", 500, 0), ("M", 510, 0))
+    assert bool(list_occurrences(node)) == is_raised
