@@ -7,7 +7,8 @@ import subprocess
 import time
 from collections.abc import Callable
 
-from benchmarks.fleet.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment, use_release
+from benchmarks.fleet.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment
+from benchmarks.fleet.rolling_upgrade import restart_nodes, roll_upgrade
 from benchmarks.fleet.sensor_changes import INSTALLATION_ID
 from rokstad.delivery.times import convert_to_datetime
 from rokstad.formats.inventory_file import write_inventory
@@ -182,26 +183,8 @@ def replace_node(deployment: Deployment) -> set[str]:
 
 def restart_nodes_in_turn(deployment: Deployment) -> set[str]:
     names = set(deployment.cluster.processes)
-    _restart_nodes(deployment, sorted(names))
+    restart_nodes(deployment, sorted(names))
     return names
-
-
-def roll_upgrade(deployment: Deployment) -> set[str]:
-    """Upgrade half of the nodes from `--old-source`, go back, then upgrade all and finalize."""
-    names = sorted(deployment.cluster.processes)
-    _restart_nodes(deployment, names[: len(names) // 2])
-    with use_release(deployment.old_source):
-        _restart_nodes(deployment, names[: len(names) // 2])
-    _restart_nodes(deployment, names)
-    print(run_command("cluster", "finalize-upgrade", deployment.cluster.directory).stdout, end="")
-    return set(names)
-
-
-def _restart_nodes(deployment: Deployment, names: list[str]) -> None:
-    for name in names:
-        deployment.cluster.stop_nodes(name)
-        deployment.cluster.start_nodes(name)
-        deployment.wait_until_recovered()
 
 
 EVENTS: dict[str, Callable[[Deployment], set[str]]] = {
