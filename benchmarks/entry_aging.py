@@ -7,6 +7,7 @@ a new owner of that store.
 
 import argparse
 import asyncio
+import gc
 import resource
 import statistics
 import time
@@ -67,7 +68,8 @@ async def time_call(name: str, call, repeat_count: int = 3):
 
 
 async def time_owner(store: Store, values: np.ndarray) -> None:
-    node = EntryNode([SensorInfo(each, "dam", "", "piezometer") for each in SENSOR_IDS], store)
+    sensors = [SensorInfo(each, "dam", "", "piezometer") for each in [*SENSOR_IDS, "weir"]]
+    node = EntryNode(sensors, store)
     end, resident_kib = START + 3600 * values.shape[1], read_peak_kib()
     await time_call("index after a failover", node.delivery.served.links[LINK].entries.get_index, 1)
     print(f"its peak memory: {(read_peak_kib() - resident_kib) / 1024:.0f} MiB")
@@ -84,6 +86,11 @@ async def time_owner(store: Store, values: np.ndarray) -> None:
     np.testing.assert_allclose(table["mean"].to_numpy() @ counts, values.sum(), 1e-12)
     loads = await time_call("the last 50 loads", lambda: node.writer.list_loads(limit=50))
     assert len(loads) == 50
+    await node.writer.write_entries(build_table([("weir", end, 1.0)]), AUTHOR)
+    loads = await time_call(
+        "the only load of a sensor", lambda: node.writer.list_loads(sensor_ids=["weir"], limit=50)
+    )
+    assert len(loads) == 1
     # These writes follow the range that is checked, and those of earlier runs.
     seconds = iter(range(time.time_ns() // 10**9 - 130, 1 << 40))
 
@@ -107,6 +114,8 @@ def main() -> None:
     parser.add_argument("--write-hours", type=int, default=24)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
+    # As in a node, no allocation begins a full collection.
+    gc.set_threshold(10_000, 2, 1 << 30)
     shape = len(SENSOR_IDS), options.years * HOURS_PER_YEAR
     values = np.random.default_rng(options.seed).normal(0, 0.01, shape)
     values[:, 0] += 100

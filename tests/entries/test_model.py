@@ -180,6 +180,13 @@ async def test_queries_and_announced_changes_match_the_model(seed, monkeypatch):
             # The last bit of a mean depends on the pieces in which it is summed.
             assert round_means(await node.execute_query(plan)) == round_means(earlier)[index + 1 :]
 
+    for served in node.delivery.served.links.values():
+        reader = await served.entries.create_reader()
+        for name in "abc":
+            expected = {
+                each.revision - 1 for each in reader.index.list_changes(0) if each.sensor_id == name
+            }
+            assert set(reader._iterate_commits({name}, 0)) == expected
     merged_history = await list_history(node)
     monkeypatch.setattr(entry_checkpoints, "MERGE_COMMIT_COUNT", 100)
     node.begin_epoch()

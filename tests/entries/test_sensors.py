@@ -5,6 +5,8 @@ from collections import Counter
 import pytest
 
 from rokstad.admin.creation import create_cluster
+from rokstad.client import Client
+from rokstad.client.settings import load_client_settings
 from rokstad.configuration.election import elect_owners
 from rokstad.configuration.placement import group_links
 from rokstad.errors import InvalidInputError
@@ -91,3 +93,29 @@ def test_cluster_of_sensors_without_a_radio_is_healthy_and_can_change(tmp_path):
         assert " 1.5 " in run_command("extremes", *arguments).stdout
         assert client.get_gaps(sensor=["m1", "m3"]).num_rows == 0
         assert client.get_latest()["value"].null_count == 3
+
+
+def test_token_of_one_dam_uses_a_sensor_id_that_another_dam_had(tmp_path):
+    def create_client(role):
+        options = f"--role={role}", "--dam=B", f"--cluster={cluster.directory}"
+        token = run_command("token", "create", role, *options).stdout.strip()
+        settings = load_client_settings(cluster.directory)
+        return Client(settings.urls, token, settings.ca_file)
+
+    sensors = read_inventory(write_sensors(tmp_path / "first.csv", ["m,A,,weir,"]))
+    with start_cluster(tmp_path / "cluster", sensors) as cluster, cluster.create_client() as admin:
+        admin.add_reading("m", 1.5, timestamp="2020-01-01T00:00:00Z")
+        run_command("cluster", "retire-sensors", cluster.directory, "m", "--at=2021-01-01")
+        added = write_sensors(tmp_path / "added.csv", ["m,B,,weir,"])
+        run_command("cluster", "add-sensors", cluster.directory, "--sensors", added)
+        with create_client("recorder") as client:
+            assert client.add_reading("m", 2.5, timestamp="2022-01-01T00:00:00Z").is_stored
+            with pytest.raises(InvalidInputError, match="a dam that the token lacks"):
+                client.add_reading("m", 3.5, timestamp="2020-06-01T00:00:00Z")
+            assert [each.value for each in client.get_entries("m")] == [2.5]
+            assert len(client.get_loads()) == 1
+        with create_client("operator") as client:
+            body = {"formulas": [{"sensor_id": "flow", "expression": '2 * "m"'}]}
+            client.send_request("PUT", "/api/v1/formulas", json=body)
+            assert client.read_readings(sensor="flow")["value"].to_pylist() == [5]
+        assert admin.read_readings(sensor="m")["value"].to_pylist() == [1.5, 2.5]

@@ -122,6 +122,31 @@ async def test_dams_limit_every_call():
     assert await node.read_rows() == [("b", 1, 1.0)]
 
 
+async def test_each_dam_has_the_entries_of_its_own_period_of_a_reused_id():
+    first = SensorInfo("a", "A", LINK, "weir", valid_until=100)
+    node = EntryNode([first, SensorInfo("a", "B", LINK, "weir", valid_from=100)])
+    load_ids = {
+        dam: (await write_rows(node, ("a", second, 1.0), dams=[dam])).load_id
+        for dam, second in (("A", 99), ("B", 100))
+    }
+    for dam, second, other_dam, other_second in ("A", 99, "B", 100), ("B", 100, "A", 99):
+        for call in (
+            write_rows(node, ("a", other_second, 1.0), dams=[dam]),
+            node.writer.check_entries(build_table([("a", other_second, 2.0)]), dams=[dam]),
+            node.writer.withdraw_entries("a", 99, 101, AUTHOR, dams=[dam]),
+            node.writer.withdraw_load(load_ids[other_dam], AUTHOR, dams=[dam]),
+        ):
+            with pytest.raises(InvalidInputError, match="a dam that the token lacks"):
+                await call
+        versions = await node.writer.list_versions("a", 0, 200, dams=[dam])
+        assert [each.second for each in versions] == [second]
+        loads = await node.writer.list_loads(sensor_ids=["a"], dams=[dam])
+        assert [each.load_id for each in loads] == [load_ids[dam]]
+    assert len(await node.writer.list_versions("a", 0, 200, dams=["A", "B"])) == 2
+    await node.writer.withdraw_entries("a", 100, 200, AUTHOR, dams=["B"])
+    assert await node.read_rows() == [("a", 99, 1.0)]
+
+
 async def test_correction_keeps_the_old_value_and_survives_a_repeated_load():
     node, rows = EntryNode(SENSORS), [("a", 1, 1.0), ("a", 2, 2.0)]
     load = await write_rows(node, *rows, source="weirs.csv")

@@ -8,7 +8,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rokstad.arrays import IntArray
-from rokstad.delivery.selection import Catalog, Selection
+from rokstad.delivery.selection import Catalog
+from rokstad.entries.permissions import find_entry_link
 from rokstad.errors import InvalidInputError
 from rokstad.protocol.seconds import format_time
 from rokstad.series.entries import MAX_BATCH_ROWS, MIN_ENTRY_SECOND
@@ -16,15 +17,6 @@ from rokstad.storage.entry_parts import Entries, Part, encode_parts
 
 # An entry can be this far ahead of the node's clock, since the writer has another.
 _CLOCK_TOLERANCE_SECONDS = 300
-
-
-def find_entry_link(catalog: Catalog, sensor_id: str, dams: Collection[str]) -> str:
-    """Return the link that has a sensor's entries. It must be in `dams`, if there are any."""
-    sensor = catalog.select_installations(Selection((sensor_id,)))[0]
-    if dams and sensor.dam not in dams:
-        # The same message as for an unknown id, which therefore reveals none.
-        raise InvalidInputError(f"sensor {sensor_id!r} is not in the inventory")
-    return sensor.link
 
 
 def encode_batch(

@@ -48,6 +48,8 @@ class ListRequest(msgspec.Struct, array_like=True):
     limit: int
     start: int = 0
     end: int = 0
+    # Unless it is empty, the loads' runs of other dams are omitted.
+    dams: tuple[str, ...] = ()
 
 
 STAGE = Call("entries/1/stage", StageRequest, type(None), is_bulk=True)

@@ -5,7 +5,7 @@ import dataclasses
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import filterfalse
 from weakref import WeakKeyDictionary
@@ -23,6 +23,7 @@ from rokstad.delivery.serving.workers import WorkerPool
 from rokstad.entries import calls
 from rokstad.entries.comparison import compare_load
 from rokstad.entries.journal import Journal
+from rokstad.entries.permissions import ForeignRanges
 from rokstad.entries.trimming import trim_parts
 from rokstad.errors import InvalidInputError, UnavailableError
 from rokstad.ownership.data_plane_service import DataPlaneService
@@ -114,7 +115,7 @@ class EntryHandlers:
         if not served.owned.has_read_quorum:
             # Its summary may lack a tombstone, which would outrank the first version of a part.
             served = await self._served.confirm_link(request.link)
-        _validate_runs(served, (run for part in request.parts for run in part.runs), ())
+        _validate_runs(served, (run for part in request.parts for run in part.runs))
         await self._store_parts(served, request.parts)
 
     async def _store_parts(self, served: ServedLink, parts: list[Part]) -> None:
@@ -139,9 +140,11 @@ class EntryHandlers:
             pending_keys -= keys
 
     async def _list_loads(self, request: calls.ListRequest) -> list[tuple[int, LoadInfo]]:
-        index = await (await self._served.confirm_link(request.link)).entries.get_index()
+        served = await self._served.confirm_link(request.link)
+        reader = await served.entries.create_reader()
+        foreign = ForeignRanges(served.source.sensors, request.dams)
         return await self._delivery.query_workers.run_function(
-            index.describe_loads, set(request.sensor_ids), request.limit
+            reader.describe_loads, set(request.sensor_ids), foreign.permits_run, request.limit
         )
 
     async def _list_versions(self, request: calls.ListRequest) -> list[EntryVersion]:
@@ -280,7 +283,8 @@ class EntryHandlers:
             )
 
         commit = Commit(load, await workers.run_steps(read_runs(), lambda: None))
-        _validate_runs(served, commit.list_runs(), request.dams)
+        ForeignRanges(served.source.sensors, request.dams).require_runs(commit.list_runs())
+        _validate_runs(served, commit.list_runs())
         # A dry run of unstaged parts can have only some of the load's rows.
         for index in stored.index.find_load(load.load_id)[-1:] if is_staged else ():
             # Later loads cannot have changed its rows.
@@ -340,18 +344,13 @@ class EntryHandlers:
             runs = await self._delivery.query_workers.run_function(
                 lambda: [each for i in indices for each in index.list_changed_runs(i)]
             )
-        written_ids = {each.sensor_id for each in runs}
-        if request.dams and any(
-            each.sensor_id in written_ids and each.dam not in request.dams
-            for each in served.source.sensors
-        ):
-            raise InvalidInputError("the load has entries of a dam that the token lacks")
+        ForeignRanges(served.source.sensors, request.dams).require_runs(runs)
         reply.result.row_count = sum(each.row_count for each in runs)
         commit = Commit(request.load, withdrawn_load_id=load_id, withdrawn_run=run)
         return commit if reply.result.row_count else None, reply
 
 
-def _validate_runs(served: ServedLink, runs: Iterable[Run], dams: Collection[str]) -> None:
+def _validate_runs(served: ServedLink, runs: Iterable[Run]) -> None:
     """Raise `InvalidInputError` unless entries can supply the seconds of `runs`."""
     ends: dict[str, int] = defaultdict(lambda: MIN_SECOND)
     for run in runs:
@@ -363,8 +362,6 @@ def _validate_runs(served: ServedLink, runs: Iterable[Run], dams: Collection[str
     for sensor_id, end in ends.items():
         if not (chain := chains[sensor_id]):
             raise UnavailableError(f"its owner's inventory has no sensor {sensor_id!r} yet")
-        if dams and any(sensor.dam not in dams for sensor in chain):
-            raise InvalidInputError("the load has entries of a dam that the token lacks")
         ranges = {each: served.source.get_series(each.address).get_entry_range() for each in chain}
         sensor = max(chain, key=lambda each: ranges[each][1])
         if end > (limit := ranges[sensor][1]):

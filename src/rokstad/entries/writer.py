@@ -18,9 +18,11 @@ from rokstad.delivery.selection import Selection, group_addresses
 from rokstad.delivery.serving.calls import call_owner, discard_tasks
 from rokstad.delivery.serving.service import DeliveryService
 from rokstad.entries import calls
-from rokstad.entries.batches import encode_batch, find_entry_link
+from rokstad.entries.batches import encode_batch
+from rokstad.entries.permissions import ForeignRanges, find_entry_link
 from rokstad.errors import ConflictError, InvalidInputError
 from rokstad.protocol.inventory import MAX_DESCRIPTION_LENGTH, validate_text
+from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.seconds import format_time
 from rokstad.series.entries import EntryVersion, LoadInfo, LoadKind, LoadResult, StagedPart
 from rokstad.series.entry_commits import Load
@@ -146,7 +148,12 @@ class EntryWriter:
     ) -> list[LoadInfo]:
         """Return the newest loads, corrections and withdrawals, as far as they are selected."""
         replies = await _run_all(
-            call_owner(self._context, link, calls.LOADS, calls.ListRequest(link, members, limit))
+            call_owner(
+                self._context,
+                link,
+                calls.LOADS,
+                calls.ListRequest(link, members, limit, dams=tuple(dams)),
+            )
             for link, members in (await self._select_sensors(sensor_ids, dams)).items()
         )
         loads: dict[int, LoadInfo] = {}
@@ -168,9 +175,13 @@ class EntryWriter:
         limit: int = 10000,
     ) -> list[EntryVersion]:
         """Return the values that were ever written for `[start, end)`, newest first."""
-        link = find_entry_link(await self._delivery.get_catalog(), sensor_id, dams)
-        request = calls.ListRequest(link, [sensor_id], limit, start, end)
-        return await call_owner(self._context, link, calls.VERSIONS, request)
+        link = find_entry_link(catalog := await self._delivery.get_catalog(), sensor_id, dams)
+        foreign = ForeignRanges(catalog.select_installations(Selection((sensor_id,))), dams)
+        versions: list[EntryVersion] = []
+        for period in reversed(find_gaps(foreign.ranges[sensor_id], start, end)):
+            request = calls.ListRequest(link, [sensor_id], limit, *period)
+            versions += await call_owner(self._context, link, calls.VERSIONS, request)
+        return versions[:limit]
 
     async def _encode_batch(self, table: pa.Table, dams: Collection[str]) -> dict[str, list[Part]]:
         arguments = table, await self._delivery.get_catalog(), dams, int(time.time())

@@ -4,7 +4,7 @@ The index only grows, so a thread can read it as of any revision while commits a
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import lru_cache
 from operator import attrgetter
 from typing import NamedTuple
@@ -72,6 +72,7 @@ class EntryIndex:
         self._boundary_seconds: dict[str, int] = {}
         # Earlier revisions have rows that a device's readings have replaced since.
         self.overlap_revision = 0
+        self.overlap_indices: list[int] = []
         # The indices of the commits, by load id and by request id.
         self._load_indices: dict[str, list[int]] = defaultdict(list)
         self._request_indices: dict[int, int] = {}
@@ -184,33 +185,28 @@ class EntryIndex:
         indices = self._withdrawals.get(commit_index, [commit_index])
         return [run for index in indices for run in self._read_commit(index).list_runs()]
 
-    def describe_loads(self, sensor_ids: Collection[str], limit: int) -> list[tuple[int, LoadInfo]]:
-        """Return the request id and the description of the newest commits of `sensor_ids`."""
-        loads: list[tuple[int, LoadInfo]] = []
-        sensor_ids = self._tables.keys() & sensor_ids
-        for index in reversed(range(self.revision if sensor_ids else 0)):
-            if len(loads) >= limit:
-                break
-            if runs := [
-                run for run in self.list_changed_runs(index) if run.sensor_id in sensor_ids
-            ]:
-                load = self.commits[index].load
-                info = LoadInfo(
-                    load.load_id,
-                    load.kind,
-                    load.author.user,
-                    load.author.recorded_at,
-                    load.author.reason,
-                    load.source,
-                    sensor_count=len({run.sensor_id for run in runs}),
-                    row_count=sum(run.row_count for run in runs),
-                    start=min(run.start for run in runs),
-                    end=max(run.end for run in runs),
-                    is_withdrawn=index in self._withdrawn_indices,
-                    withdrawn_load_id=self.commits[index].withdrawn_load_id,
-                )
-                loads.append((load.request_id, info))
-        return loads
+    def list_withdrawals(self, commit_indices: set[int]) -> list[int]:
+        """Return the withdrawals of loads that have removed any of `commit_indices`."""
+        withdrawals = self._withdrawals.copy().items()
+        return [index for index, targets in withdrawals if not commit_indices.isdisjoint(targets)]
+
+    def describe_load(self, index: int, runs: list[Run]) -> LoadInfo:
+        """Describe the `runs` of a commit, which must not be empty."""
+        load = self.commits[index].load
+        return LoadInfo(
+            load.load_id,
+            load.kind,
+            load.author.user,
+            load.author.recorded_at,
+            load.author.reason,
+            load.source,
+            sensor_count=len({run.sensor_id for run in runs}),
+            row_count=sum(run.row_count for run in runs),
+            start=min(run.start for run in runs),
+            end=max(run.end for run in runs),
+            is_withdrawn=index in self._withdrawn_indices,
+            withdrawn_load_id=self.commits[index].withdrawn_load_id,
+        )
 
     def _read_commit(self, index: int) -> Commit:
         if isinstance(commit := self.commits[index], MergedCommit):
@@ -237,6 +233,8 @@ class EntryIndex:
             for boundary in commit.boundaries:
                 self._boundary_seconds[boundary.run.sensor_id] = boundary.second
                 self.overlap_revision = index + 1
+            if commit.boundaries:
+                self.overlap_indices.append(index)
             self.staged_commit_count += bool(commit.parts)
             for key, runs in commit.parts.items():
                 offset, part_index = 0, len(self.part_keys)

@@ -1,6 +1,6 @@
 """Reads of a link's entries as of one revision, in pieces of bounded size."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import lru_cache, partial
 from itertools import chain
 from typing import Any, NamedTuple, cast
@@ -9,7 +9,8 @@ import numpy as np
 
 from rokstad.arrays import BoolArray, FloatArray, IntArray
 from rokstad.protocol.ranges import Range
-from rokstad.series.entries import EntryVersion
+from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
+from rokstad.series.entries import EntryVersion, LoadInfo
 from rokstad.series.entry_checkpoints import read_block
 from rokstad.series.entry_index import (
     COMMIT,
@@ -30,6 +31,7 @@ from rokstad.storage.entry_parts import (
     Entries,
     Part,
     PartRows,
+    Run,
     concatenate_entries,
     decode_part_rows,
 )
@@ -234,6 +236,37 @@ class EntryReader:
         if is_selected.all():
             return entries, indices
         return entries.select_rows(np.flatnonzero(is_selected)), indices[is_selected]
+
+    def describe_loads(
+        self, sensor_ids: Iterable[str], permits_run: Callable[[Run], bool], limit: int
+    ) -> list[tuple[int, LoadInfo]]:
+        """Return the request id and the description of the newest commits of `sensor_ids`."""
+        index, loads = self.index, list[tuple[int, LoadInfo]]()
+        selected_ids = set(filter(index.has_sensor, sensor_ids))
+        for commit_index in self._iterate_commits(selected_ids, 2 * limit):
+            runs = (r for r in index.list_changed_runs(commit_index) if r.sensor_id in selected_ids)
+            if permitted := list(filter(permits_run, runs)):
+                request_id = index.commits[commit_index].load.request_id
+                loads.append((request_id, index.describe_load(commit_index, permitted)))
+                if len(loads) >= limit:
+                    break
+        return loads
+
+    def _iterate_commits(self, sensor_ids: set[str], scanned_count: int) -> Iterator[int]:
+        """Yield a superset of the commits that have changed `sensor_ids`, newest first.
+
+        The newest `scanned_count` usually suffice. Only the search for older ones reads blocks.
+        """
+        index, end = self.index, max(self.revision - scanned_count, 0)
+        yield from reversed(range(end, self.revision))
+        found, period = set[int](), (MIN_SECOND, MAX_SECOND)
+        for sensor_id in sensor_ids if end else ():
+            runs = index.select_runs(sensor_id, *period, self.revision, includes_withdrawn=True)
+            found.update(runs[runs[:, PART] != MERGED, COMMIT].tolist())
+            for offset in runs[runs[:, PART] == MERGED, OFFSET].tolist():
+                found.update(self._read_merged(offset, period, includes_withdrawn=True)[1].tolist())
+        found.update(index.list_withdrawals(found), index.overlap_indices)
+        yield from sorted((each for each in found if each < end), reverse=True)
 
     def list_versions(self, sensor_id: str, start: int, end: int, limit: int) -> list[EntryVersion]:
         """Return the last `limit` values that were written for `[start, end)`, newest first."""

@@ -89,7 +89,7 @@ def create_entry_router(context: NodeContext, delivery: DeliveryService) -> APIR
         """Store exact readings. Another value for a stored time has status 409."""
         body = await _ENTRIES.read_value(request)
         sensor_ids = [each.sensor_id for each in body.readings]
-        scope.require_sensors(set(sensor_ids))
+        scope.restrict_selection(Selection(tuple(set(sensor_ids))))
         seconds = [_parse_timestamp(each.timestamp) for each in body.readings]
         values = [each.value for each in body.readings]
         table = pa.table({"sensor_id": sensor_ids, "timestamp": seconds, "value": values})
@@ -139,7 +139,7 @@ def create_entry_router(context: NodeContext, delivery: DeliveryService) -> APIR
     async def withdraw_entries(caller: Recorder, request: Request, scope: CallerScope) -> Response:
         """Take entered readings out of a sensor's series. They stay in its history."""
         body = await _ENTRY_WITHDRAWAL.read_value(request)
-        scope.require_sensors([body.sensor])
+        scope.restrict_selection(Selection((body.sensor,)))
         start, end = parse_time_range(body.start, body.end)
         author = _create_author(caller, body.reason)
         return _encode_result(
@@ -158,7 +158,8 @@ def create_entry_router(context: NodeContext, delivery: DeliveryService) -> APIR
         """Store a batch of a load invisibly, and return its parts. `dry_run` only compares it."""
         reservations.enter_context(batches.reserve_units())
         table = await delivery.query_workers.run_function(views.decode_batch, await request.body())
-        scope.require_sensors(table["sensor_id"].chunk(0).dictionary.to_pylist())
+        sensor_ids = table["sensor_id"].chunk(0).dictionary.to_pylist()
+        scope.restrict_selection(Selection(tuple(sensor_ids)))
         if dry_run:
             return _encode_result(
                 await writer.check_entries(table, dams=scope.dams, is_correction=correct)

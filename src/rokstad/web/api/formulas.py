@@ -121,7 +121,7 @@ def create_formula_router(
     async def redate_formula(caller: Operator, request: Request, scope: CallerScope) -> Response:
         """Change the effective date of a formula."""
         body = await _REDATING_BODY.read_value(request)
-        scope.require_sensors([body.sensor])
+        scope.require_current_sensors([body.sensor])
         starts = _parse_start("start", body.start), _parse_start("new_start", body.new_start)
         author = Author(caller.name, int(time.time()), body.reason)
         return await commit_edit(
@@ -134,7 +134,7 @@ def create_formula_router(
     async def remove_formulas(caller: Operator, request: Request, scope: CallerScope) -> Response:
         """Remove formulas. They stay in the history, and their sensors in the inventory."""
         body = await _REMOVAL_BODY.read_value(request)
-        scope.require_sensors(body.sensor)
+        scope.require_current_sensors(body.sensor)
         start = _parse_start("start", body.start)
         author = Author(caller.name, int(time.time()), body.reason)
         return await commit_edit(
@@ -172,7 +172,7 @@ def _convert_definitions(update: views.FormulaUpdate, scope: DamScope) -> list[D
             for each in update.formulas
             for sensor_id in (each.sensor_id, *list_quoted_ids(each.expression or ""))
         }
-        scope.require_sensors(named_ids - new_ids)
+        scope.require_current_sensors(named_ids - new_ids)
     definitions = []
     for each in update.formulas:
         fields = msgspec.structs.asdict(each)

@@ -95,6 +95,13 @@ class DamScope:
             if not self.includes_sensor(sensor_id):
                 raise OutOfScopeError(f"sensor {sensor_id[:80]!r}")
 
+    def require_current_sensors(self, sensor_ids: Iterable[str]) -> None:
+        """Like `require_sensors`, for a change that concerns only the newest installations."""
+        for sensor_id in sensor_ids if self.dams else ():
+            chain = self._find_installations(Selection((sensor_id,)))
+            if not (chain and self.includes_dam(chain[-1].dam)):
+                raise OutOfScopeError(f"sensor {sensor_id[:80]!r}")
+
     def _had_sensor(self, selectors: Scope, second: int) -> bool:
         sensor_id, _, _, dam = selectors
         if sensor_id is None or dam is not None:
