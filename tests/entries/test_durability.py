@@ -19,6 +19,8 @@ from tests.support.backup_history import (
     start_restore,
 )
 from tests.support.cluster import run_command, start_cluster
+from tests.support.loads import stage_series
+from tests.support.releases import use_short_grace_period
 from tests.support.storage import flip_bit
 
 LINK, RADIO_ID = "no-radio:Øvre", SENSORS[0].sensor_id
@@ -82,6 +84,40 @@ def test_entries_survive_failover_damage_rebuilds_and_moves(tmp_path):
             lambda: sum(bool(list_part_files(cluster, name)) for name in cluster.processes) == 1
         )
         check_entries(cluster, expected)
+
+
+def test_abandoned_load_leaves_both_kinds_of_backup_and_can_be_repeated_after_a_restore(tmp_path):
+    def run_backups():
+        """Return the bytes of the cluster's backup, and the parts in the node's."""
+        run_command("cluster", "backup", directory, backup, "--keep=1")
+        run_command("backup", directory / "node-00", "--output", node_backup)
+        byte_count = sum(path.stat().st_size for path in backup.rglob("*") if path.is_file())
+        return byte_count, len(list(node_backup.rglob("*.part")))
+
+    directory, backup, node_backup = tmp_path / "cluster", tmp_path / "backup", tmp_path / "node"
+    abandoned = create_series("b")
+    with start_cluster(directory, MANUAL_SENSORS) as cluster:
+        expected = write_entries(cluster, "a")
+        seconds = abandoned["timestamp"].cast(pa.int64()).to_numpy() // 10**6
+        with cluster.create_client() as client:
+            stage_series(client, [("b", seconds, abandoned["value"].to_numpy())])
+        byte_count, part_count = run_backups()
+        assert part_count == 6
+        cluster.stop_nodes("node-00")
+        with use_short_grace_period(tmp_path):
+            cluster.start_nodes("node-00")
+        cluster.wait_until(lambda: len(list_part_files(cluster, "node-00")) == 3)
+        later_byte_count, part_count = run_backups()
+        assert later_byte_count < byte_count - 7 * ROW_COUNT and part_count == 3
+
+        cluster.kill_nodes("node-00")
+        cluster.delete_disks("node-00")
+        start_restore(cluster, backup, "--keep-token").kill()
+        cluster.start_nodes("node-00")
+        run_command("cluster", "restore", directory, backup, "--keep-token")
+        check_entries(cluster, expected)
+        assert len(list_part_files(cluster, "node-00")) == 3
+        check_entries(cluster, write_entries(cluster, "b"))
 
 
 def test_every_replica_merges_small_writes_for_the_next_owner(tmp_path):

@@ -2,9 +2,11 @@
 
 import time
 from contextlib import closing
+from types import SimpleNamespace
 
 import pytest
 
+from rokstad.admin.cluster_backup.period_backup import PeriodBackup, PeriodVersion
 from rokstad.errors import ConflictError, InvalidInputError, UnavailableError
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.records import LogChunk
@@ -146,6 +148,24 @@ async def test_deletion_waits_for_a_backup_and_survives_a_restart_and_a_late_cop
     node.store.close()
     with closing(Store(tmp_path / "node")) as store:
         assert store.read_chunks(LINK, [part.key]) == [tombstone]
+
+
+async def test_backup_omits_a_commit_that_follows_the_report_of_its_parts(node):
+    async def read_records(call, name, request):
+        return SimpleNamespace(chunks=node.store.read_chunks(LINK, request.chunk_keys))
+
+    await node.writer.write_entries(build_table(ROWS), AUTHOR)
+    *_, page_period = sorted(
+        node.store.get_packed_summary(LINK).periods.values(), key=lambda p: p.start
+    )
+    expected = node.store.read_chunks(LINK, [each.key for each in page_period.decode_chunks()])
+    await node.writer.write_entries(build_table(list_series_rows("b")), AUTHOR)
+    source = SimpleNamespace(
+        repository=None, view=None, choose_node=lambda _: "node", send_request=read_records
+    )
+    backup = PeriodBackup(source, None, [version := PeriodVersion(page_period, ["node"])])
+    await backup._copy_chunks(version)
+    assert backup._content.chunks == expected
 
 
 async def test_cumulative_downloads_store_each_row_once(node):

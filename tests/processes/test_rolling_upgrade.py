@@ -1,19 +1,72 @@
-"""Nodes, a gateway and an edge move to a release with one more cluster version, one at a time."""
+"""Nodes, a gateway and an edge move from cluster version 1 to 2, one at a time and partly back."""
 
 import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from unittest import mock
 
 import numpy as np
+import pyarrow as pa
 
-from rokstad.configuration.versions import MAX_CLUSTER_VERSION
+from rokstad.configuration.versions import Program
 from rokstad.protocol.inventory import SensorInfo
 from tests.support.cluster import run_command, start_cluster
-from tests.support.devices import DeviceLink, feed_times, get_feed_time
+from tests.support.devices import DeviceLink
 from tests.support.edges import EdgeSite
-from tests.support.releases import NEXT_VERSION, use_next_release
+from tests.support.loads import stage_series
+from tests.support.releases import use_previous_release, use_short_grace_period
 
-SENSORS = [SensorInfo("clock", "dam", "7", "time")]
+SENSORS = [SensorInfo("counter", "dam", "7", "count"), SensorInfo("weir", "dam", "", "weir")]
 NODES = ["node-00", "node-01", "node-02"]
+REFUSAL = "finalized at cluster version 2"
+# Each download of the logger has this many more rows, which are too many to travel in a commit.
+DOWNLOAD_ROW_COUNT = 2000
+
+
+class Workload:
+    """One stream of a sensor that counts its samples, and a logger's cumulative downloads."""
+
+    def __init__(self, cluster, client):
+        self.cluster, self.client, self.row_count = cluster, client, 0
+        self.tables, self.is_stopped = [], threading.Event()
+
+    def follow_stream(self):
+        with self.cluster.create_client(retry_seconds=300) as client:
+            for batch in client.stream_readings(sensor="counter"):
+                self.tables.append(batch.readings)
+                if self.is_stopped.is_set():
+                    return
+
+    def count_streamed_rows(self):
+        return sum(table.num_rows for table in self.tables.copy())
+
+    def load_download(self):
+        """Load the next download, and check all rows."""
+        self.row_count += DOWNLOAD_ROW_COUNT
+        self.client.load_series([create_series(self.row_count)])
+        self.check_rows()
+
+    def check_rows(self):
+        """Wait until the stream advances. It must have each second once, and every sample."""
+        loaded = self.client.read_readings(sensor="weir")["value"]
+        np.testing.assert_array_equal(loaded, create_series(self.row_count)[2])
+        streamed_count = self.count_streamed_rows()
+        self.cluster.wait_until(lambda: self.count_streamed_rows() > streamed_count)
+        table = pa.concat_tables(table for table in self.tables.copy() if table.num_rows)
+        assert (np.diff(table["timestamp"].to_numpy()) == np.timedelta64(1, "s")).all()
+        assert set(table["state"].to_pylist()) <= {"ok", "no_reading"}
+        values = table["value"].drop_null().to_numpy()
+        np.testing.assert_allclose(values, np.arange(values.size), atol=0.051)
+
+
+def create_series(row_count, offset=0.0):
+    return "weir", 3600 * np.arange(row_count), np.arange(row_count) / 7 + offset
+
+
+def list_part_names(cluster):
+    """Return the names of the parts that any node has a file of."""
+    return {path.name for path in cluster.directory.glob("*/data/store/entries/*/*.part")}
 
 
 def restart_nodes(cluster, *names):
@@ -43,100 +96,81 @@ def finalize_upgrade(cluster, text, *options, expected_status=1):
     cluster.wait_until(has_outcome)
 
 
-def wait_for_new_reading(cluster, link):
-    start = get_feed_time()
-    cluster.wait_until(lambda: (link.read_values("clock")[0] > start).any())
-
-
 def stop_process(process):
     process.terminate()
     process.wait()
 
 
 def test_releases_work_together_and_can_go_back_until_finalized(tmp_path, monkeypatch):
-    use_new_release = partial(use_next_release, tmp_path / "release")
+    use_old_release = partial(use_previous_release, tmp_path)
+    old_program = Program("0.3.0.dev0", 1, 1, "host")
     with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(
-            start_cluster(tmp_path / "cluster", SENSORS, node_count=3, max_age=10)
-        )
-        site = EdgeSite(cluster, tmp_path / "edge")
-        monkeypatch.setenv("ROKSTAD_EDGE", site.address)
-        link = DeviceLink(cluster, "7", tmp_path / "devices")
-        edge, gateway = site.start_edge("--trust-clock"), link.start_gateway()
-        stack.enter_context(feed_times(link.start_sensor(0)))
-        wait_for_new_reading(cluster, link)
+        stack.enter_context(use_short_grace_period(tmp_path))
+        with (
+            use_old_release(),
+            mock.patch("rokstad.admin.creation.get_program", lambda: old_program),
+        ):
+            cluster = stack.enter_context(
+                start_cluster(tmp_path / "cluster", SENSORS, node_count=3, max_age=6)
+            )
+            site = EdgeSite(cluster, tmp_path / "edge")
+            monkeypatch.setenv("ROKSTAD_EDGE", site.address)
+            link = DeviceLink(cluster, "7", tmp_path / "devices")
+            edge, gateway = site.start_edge("--trust-clock"), link.start_gateway()
+        link.start_sensor(0, values=range(7200))
+        workload = Workload(cluster, stack.enter_context(cluster.create_client()))
+        stream = stack.enter_context(ThreadPoolExecutor(1)).submit(workload.follow_stream)
+        stack.callback(workload.is_stopped.set)
+        stage_series(workload.client, [create_series(DOWNLOAD_ROW_COUNT, offset=0.5)])
+        workload.load_download()
         finalize_upgrade(cluster, "nothing to finalize", expected_status=0)
 
-        with use_new_release():
-            restart_nodes(cluster, *NODES[:2])
-        wait_for_status(
-            cluster,
-            f"from cluster version {MAX_CLUSTER_VERSION} to {NEXT_VERSION}: 2 of 3 nodes",
-            "0 of 1 gateway hosts",
-            "0 of 1 edge hosts",
-        )
+        restart_nodes(cluster, *NODES[:2])
+        counts = "version 1 to 2: 2 of 3 nodes", "0 of 1 gateway hosts", "0 of 1 edge hosts"
+        wait_for_status(cluster, *counts)
         finalize_upgrade(cluster, "first upgrade node-02, the edge on")
+        workload.load_download()
+        with use_old_release():
+            restart_nodes(cluster, NODES[0])
+        workload.load_download()
+
         restart_nodes(cluster, NODES[0])
-        wait_for_status(cluster, "1 of 3 nodes")
-        wait_for_new_reading(cluster, link)
+        stop_process(edge)
+        site.start_edge("--trust-clock")
+        cluster.stop_nodes(NODES[2])
+        finalize_upgrade(cluster, "first upgrade the gateway on")
+        workload.load_download()
+        stop_process(gateway)
+        finalize_upgrade(cluster, "node-02, the gateway of 7 is unknown; start each, or pass")
+        with use_old_release():
+            finalize_upgrade(cluster, "first upgrade this machine", "--ignore-unreachable")
+        part_names = list_part_names(cluster)
+        assert len(part_names) > 5, "an abandoned load and four downloads must have left parts"
+        finalize_upgrade(cluster, "at version 2", "--ignore-unreachable", expected_status=0)
 
-        with use_new_release():
-            restart_nodes(cluster, NODES[0], NODES[2])
-            stop_process(edge)
-            site.start_edge("--trust-clock")
-            wait_for_status(cluster, "3 of 3 nodes", "0 of 1 gateway hosts", "1 of 1 edge hosts")
-            finalize_upgrade(cluster, "first upgrade the gateway on")
-            stop_process(gateway)
-            link.start_gateway()
-        wait_for_status(cluster, "Each can go back until")
-        finalize_upgrade(cluster, "first upgrade this machine")
-        with use_new_release():
-            finalize_upgrade(cluster, f"at version {NEXT_VERSION}", expected_status=0)
-        wait_for_new_reading(cluster, link)
-        with cluster.create_client() as client:
-            assert "lost" not in client.read_readings(sensor="clock")["state"].to_pylist()
-            assert client.get_cluster().upgrade.cluster_version == NEXT_VERSION
-        seconds = link.read_values("clock")[0]
-        assert all(np.abs(seconds - each).min() < 30 for each in np.arange(seconds[0], seconds[-1]))
+        backup_directory = tmp_path / "backup"
+        run_command("cluster", "backup", cluster.directory, backup_directory)
+        with use_old_release():
+            gateway = link.start_gateway()
+            for arguments, text in (
+                # Its own disk has version 1, so it learns of version 2 from the others.
+                (("node", cluster.directory / NODES[2]), REFUSAL),
+                (("cluster", "restore", cluster.directory, backup_directory), REFUSAL),
+                (("cluster", "show", cluster.directory), "runs an incompatible release"),
+            ):
+                assert text in run_command(*arguments, expected_status=1).stderr
+        wait_for_status(cluster, "The gateway on", "is refused: it runs")
+        stop_process(gateway)
+        link.start_gateway()
+        # The absent replica could have a commit that names any of them.
+        assert list_part_names(cluster) == part_names
+        cluster.start_nodes(NODES[2])
+        cluster.wait_until(lambda: len(list_part_names(cluster)) == 4)
+        workload.check_rows()
+        workload.is_stopped.set()
+        stream.result()
 
-
-def test_old_release_is_refused_after_the_upgrade_is_finalized(tmp_path):
-    use_new_release = partial(use_next_release, tmp_path / "release")
-    refusal = f"finalized at cluster version {NEXT_VERSION}"
-    with start_cluster(tmp_path / "cluster", SENSORS, node_count=3, max_age=10) as cluster:
-        link = DeviceLink(cluster, "7", tmp_path / "devices")
-        with use_new_release():
-            restart_nodes(cluster, *NODES[:2])
-            cluster.stop_nodes(NODES[2])
-            wait_for_status(cluster, "Unreachable: node-02, the gateway of 7.")
-            finalize_upgrade(cluster, "pass --ignore-unreachable")
-            finalize_upgrade(cluster, "at version", "--ignore-unreachable", expected_status=0)
-            backup_directory = tmp_path / "backup"
-            run_command("cluster", "backup", cluster.directory, backup_directory)
-
-        # Its own disk has the earlier version, so it learns of the later one from the others.
-        assert (
-            refusal in run_command("node", cluster.directory / NODES[2], expected_status=1).stderr
-        )
-        cluster.stop_nodes(NODES[1])
-        own_refusal = f"{cluster.get_data_directory(NODES[1])} has been {refusal}"
-        assert (
-            own_refusal
-            in run_command("node", cluster.directory / NODES[1], expected_status=1).stderr
-        )
-        restore = "cluster", "restore", cluster.directory, backup_directory
-        assert refusal in run_command(*restore, expected_status=1).stderr
-        with use_new_release():
-            cluster.start_nodes(*NODES[1:])
-        show = run_command("cluster", "show", cluster.directory, expected_status=1)
-        assert "runs an incompatible release" in show.stderr
-
-        gateway = link.start_gateway()
-        with feed_times(link.start_sensor(0)):
-            wait_for_status(cluster, "The gateway on", "is refused: it runs")
-            with cluster.create_client() as client:
-                assert client.get_links()[0].state == "gateway_offline"
-            stop_process(gateway)
-            with use_new_release():
-                link.start_gateway()
-            wait_for_new_reading(cluster, link)
+        cluster.kill_nodes(NODES[1])
+        with use_old_release():
+            result = run_command("node", cluster.directory / NODES[1], expected_status=1)
+        assert f"{cluster.get_data_directory(NODES[1])} has been {REFUSAL}" in result.stderr
