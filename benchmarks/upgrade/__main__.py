@@ -23,6 +23,7 @@ import rokstad
 from benchmarks.upgrade.checks import Checker
 from benchmarks.upgrade.old_cluster import fill_old_cluster
 from benchmarks.upgrade.site import Site, format_device_name
+from rokstad.configuration.versions import MAX_CLUSTER_VERSION
 from tests.release import workload
 from tests.support.receivers import start_broker, start_webhook_server, subscribe_to_feed
 
@@ -65,6 +66,9 @@ def upgrade_cluster(site: Site, checker: Checker, *, is_first_release: bool) -> 
     # A replaced device does not exit, because its samples after the replacement are not collected.
     names.remove(format_device_name(workload.FORMER_ADDRESS))
     site.wait_for_exit("field", *names)
+    # The field's gateway has exited with it.
+    output = site.run_command("cluster", "finalize-upgrade", "cluster", "--ignore-unreachable")
+    checker.check_equal("finalized", output, f"The cluster is at version {MAX_CLUSTER_VERSION}.\n")
 
 
 def restore_backup(directory: Path, name: str, source_directory: Path) -> Site:
