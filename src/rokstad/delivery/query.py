@@ -211,7 +211,7 @@ class QueryPlan:
         tier_rows = estimate_row_count(interval_seconds, self._row_grid.alignment)
         self._row_weight = 1 + tier_rows // _TIER_ROWS_PER_ROW
         row_count = int((-(-lengths // self._row_grid.step)).sum())
-        weight = row_count * self._row_weight + lengths.size * _SPAN_OVERHEAD_ROWS
+        weight = self._estimate_work(row_count, lengths.size)
         self._plan_entries()
         weight += sum(segment.estimate_work(grid) for segment in self._sparse_segments)
         weight += computed.estimate_work(grid) if computed else 0
@@ -300,15 +300,30 @@ class QueryPlan:
         page_rows = _PACKED_PAGE_ROWS if is_packed else _PAGE_ROWS
         segments: list[Segment] = []
         row_count = 0
-        for segment in self._iterate_segments(page_rows):
-            weight = row_count * self._row_weight + len(segments) * _SPAN_OVERHEAD_ROWS
-            if weight >= page_rows and not self._share_read(segments[-1], segment):
-                yield Page(segments, self.grid, self._options, row_count, shared)
-                segments, row_count = [], 0
-            segments.append(segment)
-            row_count += len(find_indices(self._row_grid, segment.start, segment.end))
+        for _, group in groupby(self._iterate_segments(page_rows), self._find_link_window):
+            members = [(each, len(find_indices(self._row_grid, *each[1:]))) for each in group]
+            # Each read of aggregates opens its link's tiers, so two cost much more than one.
+            is_one_read = self.grid is not None and (
+                self._estimate_work(sum(each[1] for each in members), len(members)) < 2 * page_rows
+            )
+            for index, (segment, segment_row_count) in enumerate(members):
+                if (
+                    self._estimate_work(row_count, len(segments)) >= page_rows
+                    and not (index and is_one_read)
+                    and not self._share_read(segments[-1], segment)
+                ):
+                    yield Page(segments, self.grid, self._options, row_count, shared)
+                    segments, row_count = [], 0
+                segments.append(segment)
+                row_count += segment_row_count
         if segments:
             yield Page(segments, self.grid, self._options, row_count, shared)
+
+    def _estimate_work(self, row_count: int, span_count: int) -> int:
+        return row_count * self._row_weight + span_count * _SPAN_OVERHEAD_ROWS
+
+    def _find_link_window(self, segment: Segment) -> tuple[str, int]:
+        return segment.sensor.link, self._row_grid.find_index(segment.start) // _WINDOW_ROWS
 
     def _plan_entries(self) -> None:
         self._sparse_segments: list[SparseSegment] = []
