@@ -81,6 +81,8 @@ class Connection(asyncio.Protocol):
         self.peer_hello: Hello | None = None
         # Why the two programs cannot communicate: a sentence about the peer, without subject.
         self.version_mismatch = ""
+        # Whether the two `Hello`s have shown compatible versions and the same incarnation.
+        self.is_compatible = False
         self.is_closed = False
         # The number of the peer's requests whose handlers are running.
         self.request_count = 0

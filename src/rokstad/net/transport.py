@@ -17,7 +17,6 @@ import itertools
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Mapping
-from typing import NamedTuple
 
 import msgspec
 import structlog
@@ -31,6 +30,8 @@ from rokstad.net.tcp import connect_socket
 
 MessageHandler = Callable[[str, bytes], None]
 RequestHandler = Callable[[str, bytes], Awaitable[bytes]]
+# A peer, the kind of the frames that are sent to it, and whether they are bulk traffic.
+_Route = tuple[str, FrameKind, bool]
 
 # A node is authenticated as "<node name>.<this domain>", whatever its address.
 NODE_DOMAIN = "node.rokstad.internal"
@@ -58,12 +59,6 @@ class PeerKind(enum.StrEnum):
     GATEWAY = "gateway"
     ADMIN = "admin"
     EDGE = "edge"
-
-
-class _Route(NamedTuple):
-    peer: str
-    kind: FrameKind
-    is_bulk: bool = False
 
 
 def format_node_host(name: str) -> str:
@@ -186,7 +181,7 @@ class Transport:
         if peer == self.name:
             asyncio.get_running_loop().call_soon(self._message_handlers[channel], peer, payload)
             return True
-        connection = self._get_connection(_Route(peer, FrameKind.MESSAGE, is_bulk))
+        connection = self._get_connection(peer, FrameKind.MESSAGE, is_bulk)
         frame = Frame(FrameKind.MESSAGE, channel, 0, payload)
         return connection is not None and connection.send_frame(frame)
 
@@ -250,7 +245,7 @@ class Transport:
     async def _exchange_frames(self, peer: str, request: Frame, *, is_bulk: bool) -> Frame | None:
         if peer == self.name:
             return await self._execute_request(peer, request)
-        connection = self._get_connection(_Route(peer, FrameKind.REQUEST, is_bulk))
+        connection = self._get_connection(peer, FrameKind.REQUEST, is_bulk)
         if connection is None or not connection.send_frame(request):
             return None
         connection.responses[request.request_id] = asyncio.get_running_loop().create_future()
@@ -267,11 +262,11 @@ class Transport:
             on_close=self._handle_close,
         )
 
-    def _get_connection(self, route: _Route) -> Connection | None:
-        connection = self._routes.get(route)
-        if connection is None and route.peer in self._nodes:
-            connection = self._routes[route] = self._create_connection(route.peer)
-            self._start_task(self._connect_node(connection, self._nodes[route.peer]))
+    def _get_connection(self, peer: str, kind: FrameKind, is_bulk: bool) -> Connection | None:
+        connection = self._routes.get((peer, kind, is_bulk))
+        if connection is None and peer in self._nodes:
+            connection = self._routes[peer, kind, is_bulk] = self._create_connection(peer)
+            self._start_task(self._connect_node(connection, self._nodes[peer]))
         return connection
 
     async def _connect_node(self, connection: Connection, node: NodeInfo) -> None:
@@ -317,7 +312,7 @@ class Transport:
                 PeerKind.EDGE,
             ):
                 connection.peer += f"/{next(self._identifiers)}"
-                self._routes[_Route(connection.peer, FrameKind.MESSAGE)] = connection
+                self._routes[connection.peer, FrameKind.MESSAGE, False] = connection
 
     def _handle_close(self, connection: Connection) -> None:
         self._connections.discard(connection)
@@ -325,7 +320,7 @@ class Transport:
         for kind, is_bulk in itertools.product(
             (FrameKind.MESSAGE, FrameKind.REQUEST), (False, True)
         ):
-            if self._routes.get(route := _Route(connection.peer, kind, is_bulk)) is connection:
+            if self._routes.get(route := (connection.peer, kind, is_bulk)) is connection:
                 # The closed connection refuses frames until then, which paces reconnection.
                 loop.call_later(_RECONNECT_DELAY_SECONDS, self._routes.pop, route)
                 if kind is FrameKind.MESSAGE and not is_bulk:
@@ -359,6 +354,7 @@ class Transport:
         if text and text != connection.version_mismatch:
             _logger.error("incompatible_release", peer=connection.peer, reason=text)
         connection.version_mismatch = text
+        connection.is_compatible = not text and hello.incarnation == self.hello.incarnation
         if not text:
             self.version_mismatches.pop(connection.peer, None)
         elif connection.peer in self._nodes:
@@ -388,9 +384,10 @@ class Transport:
         return True
 
     def _handle_frame(self, connection: Connection, frame: Frame) -> None:
-        if self._refuse_other_version(connection, frame):
-            return
-        if self._refuse_other_incarnation(connection, frame):
+        if not connection.is_compatible and (
+            self._refuse_other_version(connection, frame)
+            or self._refuse_other_incarnation(connection, frame)
+        ):
             return
         if frame.kind is FrameKind.HELLO:
             self._receive_hello(connection, frame.payload)

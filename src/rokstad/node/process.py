@@ -39,6 +39,9 @@ _THREAD_COUNT = 16
 _GC_THRESHOLDS = (10_000, 2, 2)
 # A full collection is followed by a pause of this many times its CPU time, and at least this long.
 _GC_PAUSE_FACTOR, _MIN_GC_PAUSE_SECONDS = 300, 120.0
+# The next one waits until the number of allocations has grown by this factor. That number omits
+# the size of buffers, so it waits at most this long.
+_GC_GROWTH_FACTOR, _MAX_GC_PAUSE_SECONDS = 1.1, 1800.0
 # A thread waits this long for the GIL after each system call or array operation, while another is
 # busy. At the default of 5 ms, a late node reads only a few links' blocks per second.
 _SWITCH_SECONDS = 0.0005
@@ -91,12 +94,15 @@ def _configure_process() -> None:
 async def _collect_garbage() -> None:
     """Pace the full collections, which allocations would begin most often on a late node."""
     gc.set_threshold(*_GC_THRESHOLDS[:2], 1 << 30)
-    seconds = 0.0
+    seconds, block_limit, deadline = 0.0, 0.0, 0.0
     while True:
         await asyncio.sleep(max(_GC_PAUSE_FACTOR * seconds, _MIN_GC_PAUSE_SECONDS))
-        start_seconds = time.thread_time()
-        gc.collect()
-        seconds = time.thread_time() - start_seconds
+        if sys.getallocatedblocks() >= block_limit or time.monotonic() >= deadline:
+            start_seconds = time.thread_time()
+            gc.collect()
+            seconds = time.thread_time() - start_seconds
+            block_limit = _GC_GROWTH_FACTOR * sys.getallocatedblocks()
+            deadline = time.monotonic() + _MAX_GC_PAUSE_SECONDS
 
 
 def run_node(settings: NodeSettings) -> None:

@@ -122,8 +122,9 @@ class TransferScheduler:
 
     def advance_time(self) -> None:
         """Use the slots of closed copies, and the window of peers that have fallen silent."""
-        self.start_copies()
-        self.request_pieces()
+        if self._copies or self._copy_requests:
+            self.start_copies()
+            self.request_pieces()
 
     def _start_transfers(self) -> None:
         while self._waiting and sum(self._active.values()) < _MAX_ACTIVE_READINGS:

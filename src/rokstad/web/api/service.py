@@ -10,6 +10,7 @@ from fastapi import APIRouter
 
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.serving.service import DeliveryService
+from rokstad.processes import wait_for_period
 from rokstad.web.api import limits
 from rokstad.web.api.app import create_app
 from rokstad.web.api.http_protocol import HttpProtocol
@@ -21,6 +22,11 @@ class _EmbeddedServer(uvicorn.Server):
     def capture_signals(self) -> Generator[None, None, None]:
         """Leave the signal handlers to the node."""
         yield
+
+    async def main_loop(self) -> None:
+        """Update the `Date` header. Uvicorn would wake ten times a second, to check for an exit."""
+        while not await self.on_tick(0):
+            await wait_for_period(1.0)
 
 
 class ApiService:
