@@ -6,6 +6,9 @@ from contextlib import contextmanager
 from fastapi import HTTPException, status
 
 MAX_CONNECTIONS = 1024
+# The listen queue. In a longer one, clients time out before their handshakes and connect again,
+# and a busy node then spends its time on the handshakes of closed connections.
+MAX_PENDING_CONNECTIONS = 64
 MAX_STREAMS = 512
 # A stream has about 50 bytes for each sensor of its links, and its batch at least a row for each.
 MAX_LARGE_STREAMS = 128

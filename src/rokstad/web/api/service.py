@@ -47,6 +47,7 @@ class ApiService:
             http=HttpProtocol,
             h11_max_incomplete_event_size=limits.MAX_HEADER_BYTES,
             limit_concurrency=limits.MAX_CONNECTIONS,
+            backlog=limits.MAX_PENDING_CONNECTIONS,
             ws="none",
             lifespan="off",
             log_config=None,
