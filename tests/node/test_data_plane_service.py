@@ -146,6 +146,6 @@ def test_stall_of_the_event_loop_is_exported_but_is_no_overload(tmp_path):
             return services[0].load
 
     monitor = asyncio.run(run_test())
-    (family,) = monitor.lag_histogram.collect()
+    family = monitor.build_histogram()
     assert next(each.value for each in family.samples if each.name.endswith("_sum")) >= 0.35
     assert monitor.check_load() is None

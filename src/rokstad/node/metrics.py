@@ -97,7 +97,7 @@ def create_metrics_router(
         families = [
             *process.collect(),
             *_collect_node(context, data_plane, report, node_health, keys.expiry_time.timestamp()),
-            *data_plane.load.lag_histogram.collect(),
+            data_plane.load.build_histogram(),
             *_collect_health(node_health),
             *_collect_links(report.links),
             *_collect_edges(read_edges(context.configuration), report.links, node_health.spools),

@@ -1,10 +1,12 @@
 """Measures the lag of a node's event loop and the delay of its workers."""
 
 import statistics
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable
+from itertools import accumulate
 
-from prometheus_client import Histogram
+from prometheus_client.core import HistogramMetricFamily
 
 # The upper bounds of the histogram's buckets, in seconds.
 _LAG_BUCKETS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0)
@@ -23,16 +25,22 @@ class LoadMonitor:
         self._get_worker_delay = get_worker_delay
         self._lags = deque([0.0] * _WINDOW_PROBE_COUNT, _WINDOW_PROBE_COUNT)
         self._worker_delays = self._lags.copy()
-        self.lag_histogram = Histogram(
+        self._bucket_counts, self._lag_sum_seconds = [0] * (len(_LAG_BUCKETS) + 1), 0.0
+
+    def build_histogram(self) -> HistogramMetricFamily:
+        """Return the metric of all probes so far."""
+        bounds = *map(str, _LAG_BUCKETS), "+Inf"
+        return HistogramMetricFamily(
             "rokstad_node_event_loop_lag_seconds",
             "Lateness of a periodic timer on the event loop.",
-            buckets=_LAG_BUCKETS,
-            registry=None,
+            list(zip(bounds, accumulate(self._bucket_counts), strict=True)),
+            self._lag_sum_seconds,
         )
 
     def record_probe(self, lag_seconds: float) -> None:
         """Record the lateness of one step of the data plane's timer."""
-        self.lag_histogram.observe(lag_seconds)
+        self._bucket_counts[bisect_left(_LAG_BUCKETS, lag_seconds)] += 1
+        self._lag_sum_seconds += lag_seconds
         self._lags.append(lag_seconds)
         self._worker_delays.append(self._get_worker_delay())
 

@@ -41,6 +41,7 @@ class RequestWindow:
     def __init__(self, probes: PeerProbes, rng: random.Random) -> None:
         self._probes, self._clock, self._rng = probes, probes.clock, rng
         self._queues: dict[str, _PeerQueue] = defaultdict(_PeerQueue)
+        self._outstanding_count = 0
 
     def get_reply_time(self, peer: str) -> float:
         """Return when `peer` last answered a request of any link."""
@@ -75,7 +76,7 @@ class RequestWindow:
             self._finish_request(queue, reply.request_id, reply)
 
     def advance_time(self) -> None:
-        for peer, queue in [each for each in self._queues.items() if each[1].outstanding]:
+        for peer, queue in list(self._queues.items()) if self._outstanding_count else ():
             for request_id, request in list(queue.outstanding.items()):
                 if not self._probes.has_processed(peer, request.sent_time):
                     break
@@ -89,6 +90,7 @@ class RequestWindow:
         if not request.is_cancelled:
             request.on_reply(reply)
         del queue.outstanding[request_id]
+        self._outstanding_count -= 1
         self._send_requests(queue)
 
     def _send_requests(self, queue: _PeerQueue) -> None:
@@ -96,4 +98,5 @@ class RequestWindow:
             request, request_id = queue.waiting.popleft(), self._rng.getrandbits(63)
             request.sent_time = self._clock.now
             queue.outstanding[request_id] = request
+            self._outstanding_count += 1
             request.send_message(request_id)

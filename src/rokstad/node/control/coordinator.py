@@ -32,6 +32,7 @@ from rokstad.processes import run_concurrently, wait_for_period
 
 _INTERVAL_SECONDS = 0.5
 _RECENT_JOIN_SECONDS = 30.0
+# A node compares its copy with all others at this interval, or after one second for each of them.
 _COMPARISON_INTERVAL_SECONDS = 5.0
 
 _logger = structlog.get_logger()
@@ -78,8 +79,8 @@ class Coordinator:
         while True:
             if time.monotonic() > deadline or not live_nodes.issuperset(context.live_nodes):
                 live_nodes = set(context.live_nodes)
-                deadline = time.monotonic() + _COMPARISON_INTERVAL_SECONDS
                 peers = context.configuration.nodes.keys() - {context.name}
+                deadline = time.monotonic() + max(_COMPARISON_INTERVAL_SECONDS, len(peers))
                 comparison = self._replica.comparison.find_equal_peers(peers, _INTERVAL_SECONDS)
                 await self._update_nodes(peers - await comparison)
             await wait_for_period(_INTERVAL_SECONDS)
