@@ -167,7 +167,7 @@ class Deployment:
 
         return self.wait_until(try_request, route)[0]
 
-    def wait_until(self, get_result, description, timeout=300):
+    def wait_until(self, get_result, description, timeout=480):
         deadline, self.last_error = time.monotonic() + timeout, None
         while time.monotonic() < deadline:
             with contextlib.suppress(httpx.HTTPError, ssl.SSLError):

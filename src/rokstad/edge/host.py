@@ -309,15 +309,15 @@ class EdgeHost:
         state.observe_epoch(update.epoch)
         if snapshot := update.snapshot:
             self._set_nodes(snapshot.nodes)
+            self.sync_spool()
             previous = remove_editable_fields(state.saved.sensors), state.saved.max_age
             if (remove_editable_fields(snapshot.sensors), snapshot.max_age) != previous:
                 # The neighbourhoods may have changed too. The next tick starts a new collector.
-                self.sync_spool()
                 edge_link.readings = LocalReadings()
                 for each in self.links.values():
                     each.end_collection()
-            state.apply_snapshot(snapshot)
-        if snapshot:
+            if state.apply_snapshot(snapshot):
+                edge_link.end_collection()
             self._uploader.offer_unplaced_chunks(link)
         state.add_committed_records(update.records)
         edge_link.readings.update_latest(update.records, is_saved=True)

@@ -9,7 +9,7 @@ import msgspec
 
 from rokstad.collector import risk
 from rokstad.edge.spool import Priority, Spool
-from rokstad.ownership.edge_messages import Snapshot
+from rokstad.ownership.edge_messages import COMPLETE_KEY, Snapshot
 from rokstad.ownership.spool_chunks import (
     Chunk,
     DeviceRecords,
@@ -36,7 +36,7 @@ from rokstad.protocol.records import (
     Stream,
 )
 from rokstad.protocol.streams import MIN_BRANCH_ID, get_address
-from rokstad.storage.coverage import MIN_SECOND
+from rokstad.storage.coverage import MIN_SECOND, subtract_coverage
 from rokstad.storage.summary import merge_records
 
 # Live chunks are merged once they are this old, and have so many readings or chunks.
@@ -91,9 +91,14 @@ class LinkState:
         if epoch > self.saved.epoch:
             self.saved.epoch, self._is_save_due = epoch, True
 
-    def apply_snapshot(self, snapshot: Snapshot) -> None:
-        """Adopt the owner's state, and keep what the edge has collected of the same devices."""
+    def apply_snapshot(self, snapshot: Snapshot) -> bool:
+        """Adopt the owner's state, and keep what the edge has collected of the same devices.
+
+        Return whether seconds must be collected again, since the cluster has lost their upload,
+        as in a restore. All collected records must be in the spool.
+        """
         own, summary = self.saved.summary, snapshot.summary
+        is_complete = summary.states.pop(COMPLETE_KEY, None) and self.find_backlog_start() is None
         identities = list(map(compute_identity, snapshot.sensors))
         kept = {
             old.address
@@ -102,10 +107,11 @@ class LinkState:
         }
         if len(kept) < min(len(self._identities), len(identities)):
             self.history.clear()
-        for key, ranges in own.covered.items():
+        retained = self._summarize_spool() if is_complete else own
+        for key, ranges in retained.covered.items():
             if get_address(key) in kept:
                 add_ranges(summary.covered.setdefault(key, []), ranges)
-        for key, start in own.series_starts.items():
+        for key, start in retained.series_starts.items():
             if get_address(key) in kept:
                 summary.series_starts.setdefault(key, start)
         summary.rates = {key: own.rates[key] for key in kept & own.rates.keys()} | summary.rates
@@ -120,6 +126,7 @@ class LinkState:
         )
         saved.summary = summary
         self._identities, self._is_save_due = identities, True
+        return bool(subtract_coverage(own.covered, summary.covered))
 
     def add_committed_records(self, records: Sequence[Record]) -> None:
         """Merge what the owner has committed."""
@@ -167,6 +174,18 @@ class LinkState:
             self._spool.write_state(self._key, self.saved)
             self._is_save_due = self._has_unsaved_coverage = False
             self._save_time = now
+
+    def _summarize_spool(self) -> LinkSummary:
+        """Return what awaits its upload, and all of second devices, which a snapshot can omit."""
+        own, summary = self.saved.summary, LinkSummary()
+        for infos in self._spool.indices[self.link].chunks[: Priority.UNPLACED]:
+            for chunk in map(self._spool.read_chunk, infos.values()):
+                merge_records(summary, [each for it in chunk.devices for each in it.records])
+        summary.covered |= {k: each for k, each in own.covered.items() if k >= MIN_BRANCH_ID}
+        summary.series_starts |= {
+            key: start for key, start in own.series_starts.items() if key >= MIN_BRANCH_ID
+        }
+        return summary
 
     def _queue_record(self, priority: Priority, record: SpooledRecord) -> None:
         branch = self.saved.summary.branches.get(record.stream_id)

@@ -88,7 +88,7 @@ class Subscription:
     report_time: float
     sequence: int = 0
     # A snapshot is sent whenever this changes.
-    snapshot_key: tuple[int, bool, bool, Sequence[SensorInfo]] | None = None
+    snapshot_key: tuple[int, bool, bool, bool, Sequence[SensorInfo]] | None = None
 
 
 def compute_key_id(master_key: bytes) -> bytes:
@@ -159,7 +159,8 @@ class EdgeIntake:
         subscription.report_time = node.get_time()
         if report.status.is_drained and report.owner_second is not None:
             node.record_drained_spool(link, report.owner_second)
-        key = report.subscription, owned.has_read_quorum, report.status.is_drained, owned.sensors
+        is_drained, has_backlog = report.status.is_drained, report.status.backlog_start is not None
+        key = report.subscription, owned.has_read_quorum, is_drained, has_backlog, owned.sensors
         snapshot = None
         if key != subscription.snapshot_key:
             subscription.snapshot_key, config = key, node.build_link_config(link)
@@ -170,6 +171,9 @@ class EdgeIntake:
                 _reduce_summary(owned.view.swap_summary(owned.view.stored)),
                 node.get_nodes(),
             )
+            if owned.has_read_quorum:
+                record = StateRecord(messages.COMPLETE_KEY, (owned.epoch.number, 0), b"")
+                snapshot.summary.states[record.key] = record
         self._send_update(subscription, [], snapshot)
 
     def _send_update(

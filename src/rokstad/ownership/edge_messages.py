@@ -19,6 +19,8 @@ from rokstad.storage.coverage import MAX_SECOND, MIN_SECOND
 NODE_CHANNEL = "edge/node"
 # From this `used_share` on, a spool counts as filling.
 FILLING_SHARE = 0.8
+# A snapshot's summary has this state if it covers every reading that the cluster has.
+COMPLETE_KEY = "edge/complete"
 
 _SIZE_BYTES = 4
 # The limit of a decompressed value.
