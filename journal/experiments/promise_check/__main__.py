@@ -9,9 +9,11 @@ import pickle
 import random
 import signal
 import sys
+import threading
 import time
 import traceback
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 from .checker import CHECKS, list_mutants
@@ -62,10 +64,7 @@ def run_faults(arguments):
     try:
         d.start_nodes(*d.nodes)
         revoked_token = configure_cluster(d)
-        d.run_command(
-            *("provision", "--edge", "--dam", "east"),
-            *("--cluster", d.cluster, "--output", directory / "edge"),
-        )
+        d.provision_edge()
         edge_webhook_url = start_webhook(record.edge_events, bool)
         d.start_edge(edge_webhook_url)
         d.start_field()
@@ -78,6 +77,9 @@ def run_faults(arguments):
         try:
             faults.wait_until_settled()
             faults.wait_for_streams()
+            if arguments.pauses:
+                task = partial(faults.pause_nodes_at_random, clients.is_stopped)
+                threading.Thread(target=task, daemon=True).start()
             for name in ["upgrade_nodes_in_turn"] * bool(arguments.old_python) + names:
                 log_step(name)
                 record.faults.append((name, time.time()))
@@ -109,6 +111,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--replicas", type=int, default=5)
     parser.add_argument("--fault", action="append", choices=FAULT_NAMES)
+    parser.add_argument("--pauses", action="store_true", help="also pause nodes at random")
     parser.add_argument("--defect", default="", help="one of tests/faults/defects.py")
     parser.add_argument("--old-python", help="start with this release, and upgrade first")
     parser.add_argument("--linger-seconds", type=int, default=0)

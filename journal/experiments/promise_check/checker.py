@@ -277,14 +277,19 @@ def _count_occurrences(record, sensor_id):
     )
 
 
-def check_alarms(record):
-    """Each excursion of a series is one occurrence, and the webhook ends with the listed state."""
+def _list_webhook_states(record):
+    """Return what a receiver has that follows the contract."""
     events = {}
     for _, event in record.events:
         events.setdefault(event["id"], event)
-    newest = {
+    return {
         each["alarm"]["id"]: each["alarm"] for each in events.values() if each["type"] != "reminder"
     }
+
+
+def check_alarms(record):
+    """Each excursion of a series is one occurrence, and the webhook ends with the listed state."""
+    newest = _list_webhook_states(record)
     for sensor_id in ALARM_INPUTS:
         alarms = [
             each
@@ -295,16 +300,24 @@ def check_alarms(record):
             _count_occurrences(record, sensor_id),
             sum(a["occurrence_count"] for a in alarms),
         )
-        if expected != actual or any(each["is_active"] for each in alarms):
+        # A move continues an occurrence under a second id.
+        move_count = len({each["id"] for each in alarms}) - 1 if alarms else 0
+        move_count *= len({each["link"] for each in alarms}) > 1
+        if not expected <= actual <= expected + move_count or any(
+            each["is_active"] for each in alarms
+        ):
             yield f"{sensor_id} had {expected} excursions, and {actual} occurrences: {alarms}"
     for alarm in record.final_alarms:
         keys = "is_active", "occurrence_count"
         if any(newest.get(alarm["id"], {}).get(key) != alarm[key] for key in keys):
             yield f"the list has {alarm}, and the webhook {newest.get(alarm['id'])}"
+
+
+def check_orphaned_alarms(record):
     listed_ids = {each["id"] for each in record.final_alarms}
-    for alarm in newest.values():
+    for alarm in _list_webhook_states(record).values():
         if alarm["is_active"] and alarm["id"] not in listed_ids:
-            yield f"only the webhook has the active alarm {alarm}"
+            yield f"only the webhook has {alarm['condition']} {alarm['id']} as active"
 
 
 def check_event_ids(record):
@@ -360,6 +373,10 @@ def list_mutants(record):
         second = [second for second, row in rows.items() if row[1] is not None][9]
         rows[second] = "no_reading", None, None, 1
 
+    def add_active_alarm(mutant):
+        alarm = {"id": "other", "condition": "other", "is_active": True}
+        mutant.events.append((0, {"id": "other", "type": "raised", "alarm": alarm}))
+
     def change_event(mutant):
         mutant.events.append((0, mutant.events[0][1] | {"type": "other"}))
 
@@ -390,6 +407,7 @@ def list_mutants(record):
         "check_alarms": lambda m: m.final["w1b"].update(
             {0: ("ok", 0, 0, 1), 1: ("ok", SPIKE, 0, 1)}
         ),
+        "check_orphaned_alarms": add_active_alarm,
         "check_event_ids": change_event,
         "check_edge_warnings": lambda m: m.edge_spikes.append(("w1a", 0, 1)),
         "check_revocation": lambda m: m.revoked_statuses.append((0, 200)),

@@ -204,19 +204,24 @@ class Deployment:
             *(("--edge", f"{self.host}:8398") if link != "w1" else ()),
         )
 
-    def install_device(self, sensor_id, link, flash_source=None):
-        """Provision a device with a new flash, or with a copy of that of `flash_source`."""
+    def provision_edge(self):
+        self.run_command(
+            *("provision", "--edge", "--dam", "east"),
+            *("--cluster", self.cluster, "--output", self.root / "edge"),
+        )
+
+    def provision_device(self, device, link):
         output = self.run_command(
             "provision", "--cluster", self.cluster, "--link", link, "--output", self.root / link
         )
-        device = Device(len(self.record.devices), sensor_id)
         path = self.root / f"device-{device.index}.toml"
-        shutil.copy(re.search(rf"^(.*)\t{sensor_id}$", output, re.MULTILINE)[1], path)
-        if flash_source:
-            source = self.device_files[flash_source.index][0].with_suffix(".flash")
-            shutil.copy(source, path.with_suffix(".flash"))
-        self.record.devices.append(device)
+        shutil.copy(re.search(rf"^(.*)\t{device.sensor_id}$", output, re.MULTILINE)[1], path)
         self.device_files[device.index] = path, link
+
+    def install_device(self, sensor_id, link):
+        device = Device(len(self.record.devices), sensor_id)
+        self.provision_device(device, link)
+        self.record.devices.append(device)
         self.start_sensor(device)
         return device
 

@@ -1,10 +1,15 @@
 """Combinations of faults and commands. Each begins and ends on a settled cluster."""
 
+import contextlib
 import math
+import os
+import random
 import re
 import shutil
 import signal
+import threading
 import time
+from pathlib import Path
 
 from .clients import SERIES
 from .deployment import EDGE, LINK_PROCESSES, MAX_AGE, log_step
@@ -17,6 +22,7 @@ class Faults:
     def __init__(self, deployment, clients, edge_webhook_url):
         self.d, self.clients, self.edge_webhook_url = deployment, clients, edge_webhook_url
         self.record, self.rng, self.cluster = deployment.record, deployment.rng, deployment.cluster
+        self.pause_lock = threading.Lock()
 
     def wait_for_streams(self):
         d, clients, now = self.d, self.clients, time.time()
@@ -192,6 +198,36 @@ class Faults:
         self.wait_for_streams()
         d.kill_processes(d.get_process_name(old))
 
+    def rotate_key_during_cut(self):
+        """The edge collects under the old key, and the link is provisioned again afterwards."""
+        d, link = self.d, self.rng.choice(["e1", "e2"])
+        self.cut_backhaul()
+        d.run_command("cluster", "rotate-link-key", self.cluster, link)
+        self.add_spike(*EAST_SENSORS, is_at_edge=True)
+        time.sleep(2 * MAX_AGE)
+        self.heal_network()
+        self.add_spike(*EAST_SENSORS)
+        time.sleep(self.rng.uniform(0, 30))
+        for device in (d.get_device(name) for name in EAST_SENSORS if d.get_link(name) == link):
+            d.provision_device(device, link)
+            d.kill_processes(d.get_process_name(device))
+            d.start_sensor(device)
+        d.provision_edge()
+        d.kill_processes(EDGE, LINK_PROCESSES[link])
+        d.start_edge(self.edge_webhook_url)
+        d.start_gateway(link)
+
+    def pause_nodes_at_random(self, is_stopped):
+        """Pause one node at a time for 1 to 12 s, beside the other faults."""
+        rng = random.Random(self.rng.random())
+        while not is_stopped.wait(rng.uniform(5, 30)):
+            process = self.d.processes.get(rng.choice(self.d.nodes))
+            with contextlib.suppress(OSError), self.pause_lock:
+                if process and ") T" not in Path(f"/proc/{process.pid}/stat").read_text():
+                    os.killpg(process.pid, signal.SIGSTOP)
+                    time.sleep(rng.uniform(1, 12))
+                    os.killpg(process.pid, signal.SIGCONT)
+
     def cut_dam_power(self):
         """The edge, its gateways and its sensors reboot in a cut, with no time reference."""
         d, devices = self.d, [self.d.get_device(name) for name in EAST_SENSORS]
@@ -267,7 +303,7 @@ class Faults:
         time.sleep(MAX_AGE)
         self.add_spike()
         time.sleep(MAX_AGE)
-        with self.clients.entry_lock:
+        with self.clients.entry_lock, self.pause_lock:
             started_at = time.time()
             self.record.restores.append((started_at, math.inf))
             d.send_signal(lost, signal.SIGSTOP)
@@ -416,6 +452,7 @@ class Faults:
 FAULT_NAMES = [
     "lose_site_during_upload",
     "replace_sensor_during_cut",
+    "rotate_key_during_cut",
     "cut_dam_power",
     "restore_during_cut",
     "move_sensor_with_active_alarm",
