@@ -9,6 +9,7 @@ from typer.main import get_command
 from rokstad.cli.main import app
 
 ROOT = Path(__file__).parents[2]
+ROOT_COMMAND = get_command(app)
 PAGES = sorted(
     page for pattern in ("*.md", "docs/**/*.md", "examples/**/*.md") for page in ROOT.glob(pattern)
 )
@@ -34,6 +35,14 @@ def list_commands():
     return lines
 
 
+def split_command(line):
+    """Return the command or group that `line` names, and the remaining arguments."""
+    command, arguments = ROOT_COMMAND, shlex.split(line)
+    while arguments and hasattr(command, "commands"):
+        command = command.commands[arguments.pop(0)]
+    return command, arguments
+
+
 def test_every_relative_link_resolves():
     links = [
         (page, target)
@@ -45,10 +54,16 @@ def test_every_relative_link_resolves():
 
 def test_every_documented_command_and_option_exists(monkeypatch):
     monkeypatch.setenv("ROKSTAD_CLUSTER", "cluster")
-    root = get_command(app)
     for line in list_commands():
-        command, arguments = root, shlex.split(line)
-        while hasattr(command, "commands"):
-            command = command.commands[arguments.pop(0)]
+        command, arguments = split_command(line)
         context = command.make_context(line, arguments)
         assert context.params, line
+
+
+def test_every_command_and_option_in_a_sentence_exists():
+    lines = [line for page in PAGES for line in re.findall(r"`rokstad ([^`]+)`", page.read_text())]
+    assert lines
+    for line in lines:
+        command, arguments = split_command(line)
+        options = {name for each in command.params for name in (*each.opts, *each.secondary_opts)}
+        assert {name for name in arguments if name.startswith("--")} <= {*options, "--help"}, line
