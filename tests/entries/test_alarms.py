@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from rokstad.alarms.formula_screen import FormulaScreen
 from rokstad.alarms.model import Acknowledgement
 from rokstad.alarms.raw_limits import describe_delay
 from rokstad.alarms.rule_effects import check_rule_change
@@ -330,3 +331,36 @@ async def test_occurrences_equal_one_pass_in_any_order_and_through_failovers(exp
     assert alarm.occurrence_count == sum(length >= persistence for length in lengths)
     assert alarm.is_active == bool(values[-1] and lengths[-1] >= persistence)
     assert len({event.id for event in node.events}) == len(node.events)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        '2 * "p"',
+        '"p" * "baro"',
+        'sqrt("p" + 40)',
+        '900 / ("p" + 50)',
+        'abs("p") - "baro"',
+        '"p" ^ 2',
+    ],
+)
+async def test_screen_changes_no_event(expression, monkeypatch):
+    rng = np.random.default_rng(1)
+    inputs = {name: rng.normal(0, 0.7, 3000).cumsum().round() for name in ("p", "baro")}
+    for value, count in [(np.nan, 20), (-7999, 2), (-45, 2), (400, 2)]:
+        inputs["p"][rng.integers(1, 3000, count)] = value
+    skip_normal_series, skipped, results = FormulaScreen.skip_normal_series, [], []
+
+    def record_skipped_series(screen, tasks):
+        skipped.append(skip_normal_series(screen, tasks))
+        return skipped[-1]
+
+    for skip_series in (record_skipped_series, lambda *_: []):
+        monkeypatch.setattr(FormulaScreen, "skip_normal_series", skip_series)
+        node = await create_node("c", expression, low=-300, high=300)
+        for start in range(0, 3000, 20):
+            for name, values in inputs.items():
+                await node.collect_values(name, start, values[start : start + 20])
+            await node.evaluate_alarms()
+        results.append([(each.id, each.value) for each in node.events])
+    assert results[0] == results[1] != [] and any(skipped)

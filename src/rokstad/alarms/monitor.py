@@ -258,6 +258,29 @@ class LinkMonitor:
                     bounds = None if batch.bounds is None else batch.bounds[rows]
                     self.values.evaluate_readings(address, start, values, bounds, now=now)
 
+    def find_normal_range(self, address: int, start: int) -> tuple[float, float] | None:
+        """Return an open interval in which the values from second `start` on cause nothing."""
+        progress, table = self._progress, self._state.table
+        evaluated = progress.evaluated.get(address)
+        is_normal = (
+            evaluated
+            and evaluated[-1][1] == start
+            and address not in progress.silent_since
+            and address not in progress.return_seconds
+            and address not in self.values.rate_triggers
+            and address not in table.active_conditions
+            and address not in table.estimated_addresses
+            and len(self._update.series[address]) == 1
+            and self.values.is_clear_at_end(address)
+        )
+        return self.values.normal_ranges[address] if is_normal else None
+
+    def skip_normal_values(self, address: int, end: int) -> None:
+        """Count the seconds until `end` as evaluated. Their values are in `find_normal_range`."""
+        evaluated = self._progress.evaluated[address]
+        evaluated[-1] = evaluated[-1][0], end
+        self._health.observe_newest_end(end)
+
     def create_screen(self) -> RecordScreen:
         """Return the screen that is valid until the next call of any other method."""
         if self._health.is_link_alarmed():

@@ -79,7 +79,7 @@ class ValueEvaluator:
             )
         }
         # By address: an open interval of values that are valid and clear all limits.
-        self._normal_ranges = [
+        self.normal_ranges = [
             _compute_normal_range(sensor, self.limits.get(sensor.address, ())) for sensor in sensors
         ]
         # A pair of other sensors can span installations, or miss its window.
@@ -138,7 +138,7 @@ class ValueEvaluator:
 
     def find_abnormal_addresses(self, batch: ValueBatch) -> set[int]:
         """Return a superset of the addresses at which `batch` matters without a boundary."""
-        ranges = self._normal_ranges
+        ranges = self.normal_ranges
         rows = batch.compute_extremes()
         if batch.bounds is not None:
             margins = HYSTERESIS_BOUNDS * np.fmax.reduceat(batch.bounds, batch.offsets)
@@ -167,7 +167,7 @@ class ValueEvaluator:
 
     def _compute_symbol_range(self, address: int) -> tuple[int, int]:
         error_bound = self._sensors[address].error_bound
-        low, high = compute_symbol_range(error_bound, *self._normal_ranges[address])
+        low, high = compute_symbol_range(error_bound, *self.normal_ranges[address])
         if recent := self._recent_extremes.get(address):
             steady_low, steady_high = recent.get_steady_range()
             return max(low, steady_low), min(high, steady_high)

@@ -5,7 +5,7 @@ own position in each input, so one that waits delays no other that shares an inp
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 from operator import attrgetter
@@ -273,9 +273,16 @@ class ComputedStream:
         }
 
     def compute_runs(
-        self, annotations: AnnotationIndex | None = None, *, has_bounds: bool = True
+        self,
+        annotations: AnnotationIndex | None = None,
+        *,
+        has_bounds: bool = True,
+        skip_tasks: Callable[[Mapping[ComputedSeries, Task]], list[ComputedSeries]] = lambda _: [],
     ) -> list[ComputedRun]:
-        """Advance some of the series whose inputs have arrived. Flagged inputs are invalid."""
+        """Advance some of the series whose inputs have arrived. Flagged inputs are invalid.
+
+        The series that `skip_tasks` returns must have a row for each second, which is omitted.
+        """
         tasks, runs, row_count = dict[ComputedSeries, Task](), [], 0
         for series in self._ready:
             start, end = series.scanned_end, self._get_input_end(series)
@@ -290,6 +297,9 @@ class ComputedStream:
                 row_count += size
             else:
                 runs.append(ComputedRun(series, start, end, EMPTY_ROWS, False, []))
+        for series in skip_tasks(tasks):
+            _, start, series.position, inputs = tasks.pop(series)
+            runs.append(ComputedRun(series, start, series.position, EMPTY_ROWS, False, inputs))
         flags = annotations if annotations and annotations.log else None
         results = compute_tasks(list(tasks.values()), flags, has_bounds=has_bounds)
         for (series, task), result in zip(tasks.items(), results, strict=True):

@@ -48,9 +48,7 @@ def summarize_values(
 ) -> Summary:
     """`statistics` has each input's minima, means and maxima, over the same seconds."""
     with np.errstate(all="ignore"):
-        inputs = [_Node((each[0], each[2]), {i: (1.0, 1.0)}) for i, each in enumerate(statistics)]
-        exact = [_Node((each, each), {}) for each in constants]
-        slopes = run_program(program, exact, inputs, _differentiate_operation).slopes
+        slopes = _differentiate_program(program, constants, [e[::2] for e in statistics]).slopes
         is_known = np.ones(statistics[0][0].shape, np.bool_)
         error, tolerance, step = np.zeros((3, is_known.size))
         corners = []
@@ -80,6 +78,21 @@ def summarize_values(
         minimum = np.minimum(highest - step, mean + error).clip(lowest, highest)
         maximum = np.maximum(lowest + step, mean - error).clip(lowest, highest)
         return Summary(is_known, lowest, minimum, mean, maximum, highest)
+
+
+def enclose_values(program: Program, constants: Sequence[Operand], inputs: Sequence[Ends]) -> Ends:
+    """Return the interval of the values for those of `inputs`, or NaN where some may have none."""
+    with np.errstate(all="ignore"):
+        node = _differentiate_program(program, constants, inputs)
+        return _require(np.isfinite(sum(map(sum, node.slopes.values()))), node.ends)
+
+
+def _differentiate_program(
+    program: Program, constants: Sequence[Operand], inputs: Sequence[Ends]
+) -> _Node:
+    nodes = [_Node(each, {index: (1.0, 1.0)}) for index, each in enumerate(inputs)]
+    exact = [_Node((each, each), {}) for each in constants]
+    return run_program(program, exact, nodes, _differentiate_operation)
 
 
 def _differentiate_operation(name: str, arguments: list[_Node]) -> _Node:

@@ -9,6 +9,7 @@ from functools import partial
 
 from rokstad.alarms import early_rows, exact_series
 from rokstad.alarms.exact_series import BoundedRecords, get_recent_start, has_radio_input
+from rokstad.alarms.formula_screen import FormulaScreen
 from rokstad.alarms.history import BlockHistory
 from rokstad.alarms.monitor import LinkMonitor
 from rokstad.alarms.triggers import READING_CONDITIONS
@@ -123,6 +124,7 @@ class SeriesWorker(LinkWorker):
         self._empty_ranges.clear()
         self._empty_ranges.update((address, [(MIN_SECOND, MAX_SECOND)]) for address in entered)
         self._skip_old_entries(monitor, sensors)
+        self._formula_screen = FormulaScreen(monitor)
         self._series_starts, self._early_rows = {}, early_rows.EarlyRows()
         for each in sensors:
             evaluated = progress.evaluated.get(each.address, ())
@@ -195,7 +197,8 @@ class SeriesWorker(LinkWorker):
         """Evaluate the next rows, and return whether `follower` can continue."""
         evaluated, now = self.state.progress.evaluated, time.time()
         newest_readings = self.state.progress.newest_readings
-        runs, batch, second_count = follower.stream.compute_runs(), BoundedRecords(), 0
+        runs = follower.stream.compute_runs(skip_tasks=self._formula_screen.skip_normal_series)
+        batch, second_count = BoundedRecords(), 0
         if started := [each for each in runs if each.series.sensor.address not in evaluated]:
             for run in started:
                 # The newest sample of a slow sensor precedes its newest second.
