@@ -47,7 +47,7 @@ def test_last_site_resumes_and_the_others_stop_when_they_return(scenario, tmp_pa
             options = "--give-up=b,c", "--keep-token"
             output = run_command("cluster", "recover", directory, *options).stdout
             assert "Acknowledged readings may be missing on 2 link(s)" in output
-            assert "--replicas 5" in output
+            assert "--replicas 5" in output and "rokstad loads list" in output
             cluster.wait_until_healthy()
             assert field.wait(120) == 0
             consumer.verify_readings()

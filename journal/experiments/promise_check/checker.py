@@ -84,11 +84,15 @@ def check_values(record):
         if sensor_id in FORMULAS:
             _, inputs, compute = FORMULAS[sensor_id]
             values = [get_sample(record, name, second) for name in inputs]
-            is_late = any(second > max(record.final[name]) for name in inputs)
+            is_late = any(second > next(reversed(record.final[name])) for name in inputs)
             if not (may_differ or is_late) and (
                 None in values or abs(compute(*values) - value) > bound
             ):
                 yield f"{row} has the inputs {values}"
+            elif not (may_differ or is_late) and any(
+                time_error < record.final[name][second][3] for name in inputs
+            ):
+                yield f"{row} has an input with a greater time error"
         elif sensor_id in FIELD_SENSORS:
             if abs(value - get_sample(record, sensor_id, second)) > BOUND:
                 yield f"{row} has the sample {get_sample(record, sensor_id, second)}"
@@ -143,7 +147,7 @@ def check_durability(record):
     for device in record.devices:
         times, position = delivered_at[device.sensor_id], -math.inf
         for start, end, at in device.acknowledgements:
-            first = max(start, position, min(record.final[device.sensor_id]), device.start)
+            first = max(start, position, next(iter(record.final[device.sensor_id])), device.start)
             for second in range(int(first), int(min(end, device.end))) if first < end else ():
                 if not is_commanded(record, device.sensor_id, second, at):
                     times[second] = min(times.get(second, math.inf), at)
@@ -206,7 +210,7 @@ def check_aggregates(record):
             start = parse_time(row["timestamp"])
             if is_commanded(record, sensor_id, start + step, each.sent_at) or not row["ok_count"]:
                 continue
-            if start + step > max(record.final[sensor_id]):
+            if start + step > next(reversed(record.final[sensor_id])):
                 continue
             values = _list_final_values(record, sensor_id, start, start + step)
             if row["ok_count"] > len(values):
@@ -228,7 +232,7 @@ def check_extremes(record):
             start, end = parse_time(row["start"]), parse_time(row["end"])
             if is_commanded(record, sensor_id, end, each.sent_at):
                 continue
-            if max(end, each.parameters["end"]) > max(record.final[sensor_id]):
+            if max(end, each.parameters["end"]) > next(reversed(record.final[sensor_id])):
                 continue
             values = _list_final_values(record, sensor_id, start, end)
             if not values or row["min"] < min(values) - 1e-6 or row["max"] > max(values) + 1e-6:

@@ -93,7 +93,8 @@ def restore_cluster(
         if names:
             typer.echo(
                 f"Prepared {', '.join(names)} with the snapshot of {_format_start(saved)}.\n"
-                f"Repeat the changes of settings after {describe_last_change(configuration)}."
+                f"Repeat the changes of settings after {describe_last_change(configuration)}, "
+                "and the loads, manual readings and corrections since the snapshot."
             )
         typer.echo(
             f"Copy each directory {directory}/node-NN to its host, and start all nodes. "

@@ -111,7 +111,8 @@ def _print_plan(plan: "RecoveryPlan") -> None:
     if links := plan.list_incomplete_links():
         typer.echo(
             f"Acknowledged readings may be missing on {_format_links(links)}. They are requested "
-            "again from the sensors, and are `lost` if those no longer have them."
+            "again from the sensors, and are `lost` if those no longer have them. No "
+            "sensor has entries: repeat the loads and corrections that `rokstad loads list` lacks."
         )
     if links := plan.list_lost_links():
         typer.echo(f"No stored reading is left of {_format_links(links)}. Restore a backup.")
