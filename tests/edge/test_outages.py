@@ -198,7 +198,7 @@ def test_full_spool_stops_the_collection_and_keeps_its_readings(start_cluster):
     assert count_lost_seconds(cluster) == 0
 
 
-@pytest.mark.parametrize("seed", [*range(8), 128])
+@pytest.mark.parametrize("seed", [*range(8), 128, 711102])
 def test_promises_hold_under_random_faults(seed):
     assert run_edge_seed(seed)["readings"] > 0
 

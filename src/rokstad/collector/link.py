@@ -170,11 +170,12 @@ class LinkCollector:
         self.rate_controller = RateController(
             config, table, self._layout, self._series, side_information, self._risk, second
         )
-        # A beacon precedes its record, so only the gateway can rule out a lease.
-        has_cells = bool(table.has_unknown_cells.any() or table.cells.any())
+        # A beacon precedes its record, so only the gateway can rule out a lease. An edge records
+        # none, and its lease also applies to the cells that this collector assigns.
+        has_predecessor = bool(saved_memory or table.has_unknown_cells.any() or table.cells.any())
         self._follows_other_gateway = open_grants is not None and open_grants.is_outdated
         known_grants = None if self._follows_other_gateway else open_grants
-        has_lease = second < known_grants.lease_end if known_grants else has_cells
+        has_lease = second < known_grants.lease_end if known_grants else has_predecessor
         ends = {key: envelopes[-1].end for key, envelopes in summary.envelopes.items()}
         saved_planner = summary.states.get(ENVELOPES_KEY)
         self._envelopes = EnvelopePlanner(
@@ -195,7 +196,7 @@ class LinkCollector:
             config.sensors, branches, self.scheduler, self.rate_controller, self._others
         )
         self._record_released_events()
-        if open_grants or saved_memory or has_cells:
+        if open_grants or has_predecessor:
             self.scheduler.inherit_grants(known_grants)
 
     def advance(
