@@ -4,6 +4,7 @@ import math
 import random
 from itertools import groupby
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -251,3 +252,60 @@ async def test_envelopes_raise_if_they_prove_a_crossing(baro_maximum, is_raised)
     await node.evaluate_alarms()
     await add_newest_readings(node, ("L", 500, 0), ("M", 510, 0))
     assert bool(list_occurrences(node)) == is_raised
+
+
+def find_occurrences(is_raising, persistence_seconds):
+    """Return what `list_occurrences` gives for one pass over `is_raising`."""
+    edges = np.flatnonzero(np.diff(is_raising, prepend=False, append=False)).reshape(-1, 2)
+    if not (runs := [each for each in edges.tolist() if each[1] - each[0] >= persistence_seconds]):
+        return []
+    return [("high", runs[0][0], runs[-1][1] if runs[-1][1] < is_raising.size else None, len(runs))]
+
+
+@pytest.mark.parametrize("seed", range(12))
+async def test_provisional_rows_leave_the_occurrences_of_one_pass(seed):
+    rng, count = random.Random(seed), 200
+    persistence, lengths = rng.choice([0, 0, 3]), rng.choice([[1, 2, 4], [5, 20, 40]])
+    node = await create_node("c", '"p" - "baro"', high=20, persistence_seconds=persistence)
+    values, positions, newest_second = {}, {"p": 1, "baro": 1}, 60
+    for name in positions:
+        levels = [0, *rng.choices([0, 30], k=count)]
+        values[name] = np.repeat(levels, rng.choices(lengths, k=count + 1))[:count]
+        await node.collect_values(name, 0, [0])
+    await node.evaluate_alarms()
+    while names := [name for name, position in positions.items() if position < count]:
+        name, newest_second = rng.choice(names), newest_second + rng.randrange(1, 6)
+        if (start := positions[name]) + 10 < newest_second < count:
+            reading = NewestReading(0, newest_second, int(values[name][newest_second]))
+            await node.write_records(node.find_sensor(name).link, [reading])
+        if rng.random() < 0.7:
+            await node.collect_values(name, start, values[name][start : start + 8])
+            positions[name] += 8
+        if rng.random() < 0.1:
+            node.begin_epoch()
+        if rng.random() < 0.8:
+            await node.evaluate_alarms()
+    await node.evaluate_alarms()
+    assert list_occurrences(node) == find_occurrences(
+        values["p"] - values["baro"] > 20, persistence
+    )
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_range_that_is_widened_in_a_backlog_leaves_the_occurrences_of_one_pass(seed):
+    rng = random.Random(seed)
+    persistence = rng.choice([0, 3])
+    node = await create_node("p", high=20, persistence_seconds=persistence)
+    edit_sensor(node, "p", valid_max=35)
+    values = np.repeat([0, *rng.choices([0, 0, 30, 50], k=30)], rng.choices([1, 2, 4], k=31))
+    starts = sorted(range(0, values.size, 6), key=lambda start: start + rng.randrange(30))
+    edit_start = rng.choice(starts)
+    for start in starts:
+        await node.collect_values("p", start, values[start : start + 6])
+        node.begin_epoch()
+        await node.evaluate_alarms()
+        await node.workers["L"].committer.commit_state()
+        if start == edit_start:
+            edit_sensor(node, "p", valid_max=100)
+            await node.evaluate_alarms()
+    assert list_occurrences(node, "L") == find_occurrences(values > 20, persistence)

@@ -16,10 +16,12 @@ from msgspec.structs import replace
 from rokstad.alarms.exact_series import fill_block
 from rokstad.alarms.excursions import classify_values
 from rokstad.alarms.model import Condition, Trigger
+from rokstad.alarms.revisions import list_value_alarms
+from rokstad.alarms.state import LinkAlarmState
 from rokstad.arrays import FloatArray
 from rokstad.codec.packing import unpack_symbols
 from rokstad.codec.quantizer import MIN_ERROR_BOUND, quantize_values
-from rokstad.delivery.computed_stream import ComputedSeries
+from rokstad.delivery.computed_stream import ComputedRun, ComputedSeries
 from rokstad.delivery.early_records import MAX_ALERT_SECONDS
 from rokstad.formulas.evaluation import evaluate_program
 from rokstad.formulas.register import Input, Piece
@@ -73,6 +75,17 @@ def convert_record(sensor: SensorInfo, piece: Piece, record: ValueRecord) -> Ear
     if isinstance(record, Block):
         return block, bounds
     return NewestReading(address, record.second, int(unpack_symbols([block.payload])[0])), bounds
+
+
+def find_provisional_start(state: LinkAlarmState, run: ComputedRun) -> int | None:
+    """Return the second from which to revise a series, if `run` has a provisional row's second."""
+    address = run.series.sensor.address
+    seconds = [each.second for each in state.progress.newest_readings.get(address, ())]
+    if len(run.inputs) < 2 or not (passed := [e for e in seconds if run.start <= e < run.end]):
+        return None
+    # Only an alarm whose readings have all arrived can lose an occurrence.
+    alarms = list_value_alarms(state.table, address) if max(seconds) < run.end else ()
+    return min(passed + [each.started_at for each in alarms if each.is_open])
 
 
 class EarlyRows:

@@ -64,7 +64,13 @@ def list_unevaluated_parts(
 
 
 def find_changed_seconds(
-    state: LinkAlarmState, sensor: SensorInfo, start: int, *, is_entered: bool, now: float
+    state: LinkAlarmState,
+    sensor: SensorInfo,
+    triggers: Triggers,
+    start: int,
+    *,
+    is_entered: bool,
+    now: float,
 ) -> list[Range]:
     """Return the seconds to evaluate again after the rows from `start` on have changed.
 
@@ -83,7 +89,7 @@ def find_changed_seconds(
         start = min_start = evaluated[-1][1] - sensor.interval_seconds
     else:
         min_start = evaluated[-1][1] - max(RECENT_SECONDS, sensor.interval_seconds)
-    return find_revised_ranges(state, address, start, min_start)
+    return find_revised_ranges(state, address, triggers, start, min_start)
 
 
 def select_alarm_rows(run: ComputedRun, first_second: int = MIN_SECOND) -> Rows:

@@ -153,7 +153,8 @@ class LinkMonitor:
         if not (evaluated and is_reporting) or address in self._retired_addresses:
             return []
         min_start = evaluated[-1][1] - RECENT_SECONDS
-        return find_revised_ranges(state, address, find_invalid_start(state, address), min_start)
+        start = find_invalid_start(state, address)
+        return find_revised_ranges(state, address, self.triggers[address], start, min_start)
 
     def revalidate_readings(
         self, address: int, ranges: Sequence[Range], blocks: Sequence[SymbolRecord], *, now: float

@@ -12,7 +12,7 @@ from rokstad.alarms.excursions import Excursion
 from rokstad.alarms.model import Alarm, Sample, Trigger
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.table import AlarmTable, select_most_severe
-from rokstad.alarms.triggers import READING_CONDITIONS
+from rokstad.alarms.triggers import READING_CONDITIONS, Triggers, list_value_triggers
 from rokstad.protocol.ranges import Range, add_range, find_gaps, has_second
 from rokstad.protocol.seconds import MAX_SECOND
 from rokstad.series.stored import intersect_ranges
@@ -40,14 +40,15 @@ def find_invalid_start(state: LinkAlarmState, address: int) -> int:
 
 
 def find_revised_ranges(
-    state: LinkAlarmState, address: int, start: int, min_start: int
+    state: LinkAlarmState, address: int, triggers: Triggers, start: int, min_start: int
 ) -> list[Range]:
     """Return the seconds to evaluate again after a change of the readings from `start` on.
 
-    They reach back to `min_start` at most, for the alarms that the change overlaps. An earlier
-    reading is included only if it has raised an active alarm.
+    They reach back to `min_start` at most, for the runs and alarms that the change can extend. An
+    earlier reading is included only if it has raised an active alarm.
     """
     alarms = list_value_alarms(state.table, address)
+    start -= max([1, *(each.persistence_seconds for each in list_value_triggers(triggers))])
     start = min([start, *(each.started_at for each in alarms if start < _get_end(each))])
     evaluated, ranges = state.progress.evaluated[address], list[Range]()
     add_range(ranges, max(start, min_start), evaluated[-1][1])

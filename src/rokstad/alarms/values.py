@@ -379,11 +379,13 @@ class ValueEvaluator:
         by_condition = self._progress.boundaries.setdefault(address, {})
         boundaries = by_condition.pop(condition, None) or RangeBoundaries()
         alarm = self._table.find_active_alarm(address, condition)
+        saved = self._progress.runs.get(self._series[address][-1].address, {}).get(condition, [])
         for signal in signals:
             start, end = signal.start, signal.start + signal.values.size
             # One reading cannot show the persistence time that has raised an alarm.
             is_raise = alarm and start == alarm.last_raise.second == end - 1
             preceding = Run(start, start, is_raised=True) if is_raise else None
+            saved[:] = [e for e in saved if not (e.samples and start <= e.samples[0].second < end)]
             signal, runs = self._apply_persistence(address, trigger, signal, preceding)
             is_active = bool(excursions) and excursions[-1].end is None
             added = extend_excursions(find_excursions(trigger, signal, is_active=is_active), runs)
@@ -397,6 +399,7 @@ class ValueEvaluator:
         following = boundaries.find_boundary(each for each in evaluated if each[0] >= end)
         if following and excursions and excursions[-1].end is None:
             excursions[-1] = replace(excursions[-1], end=following.first.second)
+        add_ranges(revised, find_gaps(evaluated, revised[0][0], end))
         table, is_newest = self._table, following is None
         revise_alarms(table, address, trigger, excursions, revised, is_newest=is_newest, now=now)
         if is_newest:

@@ -164,9 +164,14 @@ class SeriesWorker(LinkWorker):
         for address, start in self._changed_starts.items():
             if second_count >= MAX_REVISED_SECONDS:
                 break
-            is_entered = address in self._empty_ranges
+            is_entered, triggers = address in self._empty_ranges, monitor.triggers[address]
             revised[address] = exact_series.find_changed_seconds(
-                self.state, sensors[address], start, is_entered=is_entered, now=time.time()
+                self.state,
+                sensors[address],
+                triggers,
+                start,
+                is_entered=is_entered,
+                now=time.time(),
             )
             inputs += (own_inputs := values.list_revision_inputs(address, revised[address]))
             second_count += sum(end - start + _SERIES_SECONDS for _, start, end in own_inputs)
@@ -196,7 +201,6 @@ class SeriesWorker(LinkWorker):
     ) -> bool:
         """Evaluate the next rows, and return whether `follower` can continue."""
         evaluated, now = self.state.progress.evaluated, time.time()
-        newest_readings = self.state.progress.newest_readings
         runs = follower.stream.compute_runs(skip_tasks=self._formula_screen.skip_normal_series)
         batch, second_count = BoundedRecords(), 0
         if started := [each for each in runs if each.series.sensor.address not in evaluated]:
@@ -210,9 +214,8 @@ class SeriesWorker(LinkWorker):
             rows = exact_series.select_alarm_rows(run, get_recent_start(run.series.sensor, now))
             if not rows.seconds.size:
                 continue
-            for reading in newest_readings.get(run.series.sensor.address, ()):
-                if len(run.inputs) > 1 and run.start <= reading.second < run.end:
-                    self._note_changes({run.series: reading.second})  # It was provisional.
+            if (second := early_rows.find_provisional_start(self.state, run)) is not None:
+                self._note_changes({run.series: second})
             for block, bounds in exact_series.convert_to_blocks(
                 run.series.sensor.address, rows
             ).items():
