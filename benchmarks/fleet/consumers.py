@@ -54,6 +54,8 @@ def wait_for_start_second(workload: Workload, client: Client) -> int:
         sensors = client.get_sensors(link=min(workload.links))
         return sensors["series_start"].drop_null().to_pylist()
 
+    if workload.start_second is not None:
+        return workload.start_second
     return int(wait_until(get_series_starts, RECOVERY_TIMEOUT_SECONDS)[0].timestamp())
 
 
@@ -67,11 +69,12 @@ def follow_stream(
     """Follow `link`, or the whole fleet. After a timeout, the other readings count as missing."""
     deadline = time.time() + workload.duration + completion_timeout_seconds
     indices = workload.links[link] if link else range(len(workload.sensor_ids))
-    checker = ReadingChecker(workload, indices)
+    checker = ReadingChecker(workload, indices, workload.start_second)
     progress = [(time.time(), 0)]
     with contextlib.suppress(UnavailableError):
         for batch in client.stream_readings(
-            link=link if link or is_whole_cluster else [*workload.links]
+            link=link if link or is_whole_cluster else [*workload.links],
+            start=workload.start_second,
         ):
             now = time.time()
             if batch.readings.num_rows:
@@ -93,7 +96,9 @@ def repeat_queries(workload: Workload, client: Client, link: str, seed: int) -> 
         index = indices[draw_zipf_index(len(indices), rng)]
         start_time = time.time()
         try:
-            readings = client.read_readings(sensor=workload.sensor_ids[index])
+            readings = client.read_readings(
+                sensor=workload.sensor_ids[index], start=workload.start_second
+            )
         except UnavailableError:
             result.counts["failed_queries"] += 1
             continue
@@ -112,7 +117,10 @@ def check_stored_readings(deployment: Deployment, start_second: int) -> Counter[
     for indices in deployment.workload.links.values():
         sensor_ids = [deployment.workload.sensor_ids[index] for index in indices]
         checker = ReadingChecker(deployment.workload, indices, start_second)
-        checker.check_readings(deployment.client.read_readings(sensor=sensor_ids), time.time())
+        readings = deployment.client.read_readings(
+            sensor=sensor_ids, start=deployment.workload.start_second
+        )
+        checker.check_readings(readings, time.time())
         counts.update(checker.get_final_counts())
     return counts
 

@@ -35,7 +35,7 @@ _EARTHQUAKE_PHYSICS = ("drivers", "delays", "resonance", "coupling", "heavy-nois
 # The packet loss on the dam of `--lossy-dam`.
 _LOSSY_DAM_LOSS = 0.3
 # The most sensors on a link with the FSK radio.
-_MAX_FSK_LINK_SIZE = 300
+MAX_FSK_LINK_SIZE = 300
 # A kind's HH limit is this far above its largest natural sample, and a crossing as far above HH.
 _CRITICAL_MARGIN = 1.0
 
@@ -57,6 +57,8 @@ class Workload:
     critical_limits: dict[str, float]
     # By sensor id, the second of its only sample beyond HH, from the first reading.
     crossings: dict[str, int]
+    # The Unix time of the first reading, if the cluster has older ones that consumers must skip.
+    start_second: int | None = None
 
     @property
     def reading_count(self) -> int:
@@ -128,7 +130,7 @@ def _generate_field(directory: Path, options: argparse.Namespace) -> Scenario:
         physics=frozenset(() if options.earthquake is None else map(Physics, _EARTHQUAKE_PHYSICS)),
     )
     radio = RadioSettings(**generate_stress.HARDWARE_RADIO if options.fsk else {})
-    max_link_size = _MAX_FSK_LINK_SIZE if options.fsk else layout.MAX_LINK_SIZE
+    max_link_size = MAX_FSK_LINK_SIZE if options.fsk else layout.MAX_LINK_SIZE
     with patch.object(layout, "MAX_LINK_SIZE", max_link_size):
         return load_scenario(generate_scenario(directory, settings, radio))
 

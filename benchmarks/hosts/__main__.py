@@ -1,8 +1,9 @@
 """Run a fleet of any size on separate machines, and print where the time goes.
 
 `prepare` writes a cluster's directory, which every machine needs. Then each node's machine runs
-`node`, and each field machine runs `field` for its part of the sensors. Inject faults from outside,
-and run `node` again after a power loss. `report` reads the collected output directories.
+`node`, with `--history-days` after `template` and `history`. Each field machine runs `field` for
+its part of the sensors. Inject faults from outside, and run `node` again after a power loss.
+`report` reads the collected output directories.
 """
 
 import argparse
@@ -27,6 +28,17 @@ def main() -> None:
     command.add_argument("--sensors", type=int, default=100_000, help="sensors per part")
     command.add_argument("--parts", type=int, default=6, help="number of field machines")
     command.add_argument("--seed", type=int, default=101)
+    command.add_argument("--history-days", type=int, default=0, help="the depth of the archive")
+
+    command = add_command("template", field.write_template)
+    command.add_argument("cluster", type=Path)
+    command.add_argument("template", type=Path, help="a new directory on the node's file system")
+
+    command = add_command("history", field.install_history)
+    command.add_argument("cluster", type=Path)
+    command.add_argument("template", type=Path)
+    command.add_argument("node", type=Path, help="such as CLUSTER/node-03")
+    command.add_argument("--start", type=int, required=True, help="that of `field`")
 
     command = add_command("node", node.run_node)
     command.add_argument("node", type=Path, help="such as CLUSTER/node-03")
@@ -37,6 +49,14 @@ def main() -> None:
     command.add_argument("part", type=int, help="from 0")
     command.add_argument("--seconds", type=int, default=1020)
     command.add_argument("--start", type=float, default=0, help="the earliest Unix time to begin")
+    command.add_argument("--earthquake", type=int, metavar="SECOND", help="at the last dams")
+    command.add_argument(
+        "--backhaul-outage",
+        type=int,
+        nargs=2,
+        metavar=("SECOND", "DURATION"),
+        help="of the last dam, which gets an edge collector",
+    )
     command.add_argument(
         "--saturate",
         dest="is_saturating",

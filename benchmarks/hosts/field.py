@@ -17,16 +17,21 @@ import msgspec
 import numpy as np
 
 from benchmarks.fleet import alarms, consumers, report
-from benchmarks.fleet.checker import count_violations
-from benchmarks.fleet.deployment import Deployment
+from benchmarks.fleet.checker import convert_to_seconds, count_violations
+from benchmarks.fleet.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment
 from benchmarks.fleet.monitor import run_periodically
 from benchmarks.fleet.saturating_field import SECONDS_VARIABLE, map_seconds
 from benchmarks.fleet.workload import Workload, add_workload_options, generate_workload
+from benchmarks.hosts.history import History
 from rokstad.client import Client
+from rokstad.context.settings import load_settings
 from rokstad.errors import UnavailableError
 from rokstad.formats.inventory_file import write_inventory
-from rokstad.formats.scenario import ScenarioSettings, load_scenario, write_scenario
-from tests.support.cluster import ProcessCluster, run_command
+from rokstad.formats.scenario import BackhaulOutage, ScenarioSettings, load_scenario, write_scenario
+from rokstad.node.control.configuration_store import load_node_configuration
+from rokstad.storage.coverage import DAY_SECONDS, HOUR_SECONDS
+from rokstad.storage.packed_summary import PERIOD_SECONDS
+from tests.support.cluster import ProcessCluster, run_command, wait_until
 
 _SETTINGS_NAME = "fleet.json"
 _LINK_STREAM_COUNT, _QUERY_CONSUMER_COUNT = 12, 4
@@ -35,11 +40,22 @@ _INVENTORY_SECONDS = 60
 _SURVEY_INTERVAL_SECONDS = 4
 
 
-def generate_part(directory: Path, settings: dict[str, int], part: int, seconds: int) -> Workload:
-    """Return a workload on the FSK radio, with the part's number before every name."""
+def generate_part(
+    directory: Path,
+    settings: dict[str, int],
+    part: int,
+    seconds: int,
+    earthquake: int | None = None,
+    backhaul_outage: list[int] | None = None,
+) -> tuple[Workload, list[str]]:
+    """Return a workload on the FSK radio, and the links that `backhaul_outage` cuts.
+
+    Every name begins with the part's number.
+    """
     parser = argparse.ArgumentParser()
     add_workload_options(parser)
     parser.set_defaults(sensors=settings["sensors"], seed=settings["seed"] + part, seconds=seconds)
+    parser.set_defaults(earthquake=earthquake)
     workload = generate_workload(directory, parser.parse_args(["--fsk"]), None)
     scenario, prefix = load_scenario(directory / "scenario.toml"), f"p{part}-"
     sensors = [
@@ -48,28 +64,71 @@ def generate_part(directory: Path, settings: dict[str, int], part: int, seconds:
         )
         for each in scenario.sensors
     ]
-    scenario_settings = ScenarioSettings(scenario.seed, radio=scenario.radio)
+    cut_dam = max(each.dam for each in sensors) if backhaul_outage else None
+    cut_links = sorted({each.link for each in sensors if each.dam == cut_dam})
+    events = tuple(BackhaulOutage(link, *backhaul_outage) for link in cut_links)
+    scenario_settings = ScenarioSettings(scenario.seed, radio=scenario.radio, events=events)
     write_scenario(directory, scenario_settings, sensors, scenario.start, workload.map_samples())
-    return replace(
+    renamed = replace(
         workload,
         sensor_ids=[each.sensor_id for each in sensors],
         links={prefix + link: indices for link, indices in workload.links.items()},
+        shaken_links={prefix + link for link in workload.shaken_links},
     )
+    return renamed, cut_links
+
+
+def read_settings(cluster: Path) -> tuple[dict[str, int], History | None]:
+    settings = json.loads((cluster / _SETTINGS_NAME).read_text())
+    count = settings["history_days"] * DAY_SECONDS // PERIOD_SECONDS
+    return settings, History(settings["history_end"], count) if count else None
 
 
 def prepare_cluster(
-    cluster: Path, hosts: str, zones: str, sensors: int, parts: int, seed: int
+    cluster: Path, hosts: str, zones: str, sensors: int, parts: int, seed: int, history_days: int
 ) -> None:
     """Create the cluster's directory for all parts."""
-    settings, inventory = {"sensors": sensors, "seed": seed}, []
+    settings, inventory = {"sensors": sensors, "seed": seed, "history_days": history_days}, []
+    settings["history_end"] = int(time.time()) // HOUR_SECONDS * HOUR_SECONDS
     with tempfile.TemporaryDirectory() as name:
         for part in range(parts):
-            workload = generate_part(Path(name, str(part)), settings, part, _INVENTORY_SECONDS)
+            workload, _ = generate_part(Path(name, str(part)), settings, part, _INVENTORY_SECONDS)
             inventory += load_scenario(workload.directory / "scenario.toml").sensors
         write_inventory(path := Path(name, "sensors.csv"), inventory)
         options = f"--hosts={hosts}", f"--zones={zones}", f"--sensors={path}"
         run_command("cluster", "init", cluster, *options)
     (cluster / _SETTINGS_NAME).write_text(json.dumps(settings))
+
+
+def write_template(cluster: Path, template: Path) -> None:
+    """Write the history that a machine's links share."""
+    read_settings(cluster)[1].write_template(template)
+
+
+def install_history(cluster: Path, template: Path, node: Path, start: int) -> None:
+    """Give a node that has not started the history of its links."""
+    read_settings(cluster)[1].install_links(template, node, start)
+
+
+def plan_history_queries(
+    cluster: Path, workload: Workload, history: History, seed: int
+) -> list[consumers.Consumer]:
+    inventory = load_node_configuration(load_settings(min(cluster.glob("node-*/")))).links
+    links = np.random.default_rng(seed).choice(list(workload.links), _QUERY_CONSUMER_COUNT)
+    return [
+        partial(history.repeat_queries, sensor_ids=[s.sensor_id for s in inventory[link]], seed=key)
+        for key, link in enumerate(links.tolist(), seed)
+    ]
+
+
+def wait_for_first_reading(workload: Workload, client: Client, launch_second: int) -> int:
+    """Return the Unix time of the first reading of a field that started after `launch_second`."""
+
+    def list_seconds() -> list[int]:
+        table = client.read_readings(link=min(workload.links), start=launch_second)
+        return convert_to_seconds(table.filter(table["value"].is_valid())["timestamp"]).tolist()
+
+    return min(wait_until(list_seconds, RECOVERY_TIMEOUT_SECONDS))
 
 
 def plan_consumers(workload: Workload, seed: int) -> list[list[consumers.Consumer]]:
@@ -120,12 +179,17 @@ def run_part(
     start: float,
     directory: Path,
     output: Path,
+    earthquake: int | None,
+    backhaul_outage: list[int] | None,
     *,
     is_saturating: bool,
 ) -> None:
     """Run one part's sensors and consumers, and check every reading."""
-    settings = json.loads((cluster / _SETTINGS_NAME).read_text())
-    workload = generate_part(directory / "scenario", settings, part, seconds)
+    settings, history = read_settings(cluster)
+    workload, cut_links = generate_part(
+        directory / "scenario", settings, part, seconds, earthquake, backhaul_outage
+    )
+    output.mkdir(exist_ok=True)
     with contextlib.ExitStack() as stack:
         client = stack.enter_context(Client.from_directory(cluster))
         deployment = Deployment(directory, workload, ProcessCluster(cluster), client)
@@ -136,23 +200,28 @@ def run_part(
             stack.enter_context(run_periodically(survey, _SURVEY_INTERVAL_SECONDS))
         time.sleep(max(0, start - time.time()))
         groups = plan_consumers(workload, settings["seed"] + part)
+        start_field = start_saturating_field if is_saturating else Deployment.start_real_time_field
+        launch_second, field = int(time.time()), start_field(deployment)
+        if history:
+            start_second = wait_for_first_reading(workload, client, launch_second)
+            workload = replace(workload, start_second=start_second)
+            deployment = replace(deployment, workload=workload)
+            groups.append(plan_history_queries(cluster, workload, history, settings["seed"] + part))
         with consumers.start_consumers(
             deployment, groups[: 1 if is_saturating else None]
         ) as pending:
-            start_field = (
-                start_saturating_field if is_saturating else Deployment.start_real_time_field
-            )
-            field = start_field(deployment)
             start_second = consumers.wait_for_start_second(workload, client)
             print(f"the first reading is at Unix time {start_second}", flush=True)
             results = [result for group in pending.get() for result in group]
         ages = report.merge_ages(workload, results, start_second)
+        events = dict.fromkeys(workload.shaken_links, "shaken") | dict.fromkeys(cut_links, "cut")
         np.savez_compressed(
             output / "part.npz",
             # An accelerated part has no ages, and its time counts from its first delivery.
             start_second=int(results[0].progress[1][0]) if is_saturating else start_second,
             is_saturating=is_saturating,
             progress=results[0].progress,
+            events=[events.get(link, "") for link in workload.links],
             sensor_counts=list(map(len, workload.links.values())),
             ages=np.array([ages[rows].max(axis=0) for rows in workload.links.values()], np.float16),
             late_counts=[(ages[rows] > report.MAX_AGE).sum(0) for rows in workload.links.values()],
@@ -163,6 +232,10 @@ def run_part(
             counts.update(result.counts)
         report.print_figures("consumed", counts)
         is_acknowledged = deployment.finish_field(field)
+        if not is_saturating:
+            packets_path = directory / "field" / "packets.parquet"
+            traffic = report.read_traffic(packets_path, workload, start_second)
+            np.save(output / "traffic.npy", [each.sum(axis=0) for each in traffic.values()])
         stored_counts = consumers.check_stored_readings(deployment, start_second)
         report.print_figures("stored", stored_counts)
     counts.update(stored_counts, unacknowledged_parts=int(not is_acknowledged))

@@ -28,20 +28,37 @@ def format_quantiles(values, scale: float = 1, levels=(0.5, 0.9, 1)) -> str:
 
 def summarize_ages(parts: list[dict], start: int, end: int) -> dict[str, str]:
     """`start` and `end` are Unix times, and select readings by their sample time."""
-    ages, is_late, durations = [], [], []
+    ages, is_late, durations, totals = defaultdict(list), [], [], Counter()
     for part in parts:
         period = slice(*(max(each - part["start_second"], 0) for each in (start, end)))
         late_counts = part["late_counts"][:, period]
         if part["is_saturating"] or not late_counts.size:
             continue
-        ages += part["ages"][:, period].max(axis=1).tolist()
+        for event, age in zip(part["events"], part["ages"][:, period].max(axis=1), strict=True):
+            ages[event and f"{event} "].append(float(age))
+        if "traffic" in part:
+            totals["bits"] += 8 * part["traffic"][:, period].sum()
+            totals["readings"] += part["sensor_counts"].sum() * late_counts.shape[1]
         is_late += (late_counts.mean(axis=1) > _LATE_SHARE * part["sensor_counts"]).tolist()
         durations += [duration for time, duration in part["queries"] if start <= time < end]
     return {
-        "Largest age of a link, s": format_quantiles(ages),
+        "Bits per reading": f"{totals['bits'] / max(totals['readings'], 1):.2f}",
+        **{f"Largest age of a {key}link, s": format_quantiles(ages[key]) for key in sorted(ages)},
         f"Links whose p99 age exceeds {MAX_AGE} s": f"{sum(is_late)} of {len(is_late)}",
         "Query: median, p99, largest, ms": format_quantiles(durations, 1000, (0.5, 0.99, 1)),
     }
+
+
+def print_recoveries(parts: list[dict], origin: int) -> None:
+    """Print when the links with an event were current again, in seconds from `origin`."""
+    seconds = defaultdict(list)
+    for part in parts:
+        for event, ages in zip(part["events"], part["ages"].astype(float), strict=True):
+            arrivals = part["start_second"] - origin + np.arange(len(ages)) + ages
+            seconds[event].append(arrivals.max(where=ages > 2 * MAX_AGE, initial=0))
+    for event in filter(None, seconds):
+        title = f"A {event} link's last reading older than {2 * MAX_AGE} s arrived at second"
+        print(title, format_quantiles(seconds[event]))
 
 
 def compute_reading_rate(parts: list[dict], start: int, end: int) -> float:
@@ -120,6 +137,9 @@ def print_report(outputs: list[Path], phase: list[list[str]]) -> None:
         return [output / name for output in outputs if (output / name).exists()]
 
     parts = [dict(np.load(path)) for path in list_paths("part.npz")]
+    for part, path in zip(parts, list_paths("part.npz"), strict=True):
+        if (traffic_path := path.with_name("traffic.npy")).exists():
+            part["traffic"] = np.load(traffic_path)
     nodes = {path.parent: read_lines(path) for path in list_paths("node.jsonl")}
     survey = [row for path in list_paths("survey.jsonl") for row in read_lines(path)]
     origin = min(part["start_second"] for part in parts)
@@ -139,6 +159,7 @@ def print_report(outputs: list[Path], phase: list[list[str]]) -> None:
     print("|---" * (len(columns) + 1) + "|")
     for title in dict.fromkeys(title for column in columns.values() for title in column):
         print(f"| {title} |", " | ".join(each.get(title, "") for each in columns.values()), "|")
+    print_recoveries(parts, origin)
     counts = Counter(checked_parts=len(list_paths("counts.json")))
     for path in list_paths("counts.json"):
         counts.update(json.loads(path.read_text()))
