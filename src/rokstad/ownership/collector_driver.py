@@ -274,6 +274,7 @@ class CollectorDriver:
         self._has_pending_tick, self._tick_result = False, None
         second = collector.submitted_second
         self._publisher.set_second(second)
+        self._context.runtime.counters["missed_beacons"] += result.has_missed_beacon
         for lost in self._view.swap_records(result.overwritten):
             add_range(self._overwritten.setdefault(lost.stream_id, []), lost.start, lost.end)
         records = self._convert_records(result.records)

@@ -1,5 +1,6 @@
 """The collectors and predictors of one worker process."""
 
+import math
 import time
 import traceback
 from collections import deque
@@ -103,6 +104,8 @@ class CollectorHost:
         step = collector.advance(tick.second, tick.arrivals, can_transmit=can_transmit)
         if records := [each for each in step.records if type(each) is not LostRange]:
             hosted.unconfirmed.append((tick.second, records))
+        # A tick of a gateway's backlog has no deadline that the worker could have met.
+        is_overdue = not can_transmit and request.transmit_seconds > -math.inf
         return messages.TickResult(
             pack_records(records),
             [each for each in step.records if type(each) is LostRange],
@@ -112,6 +115,7 @@ class CollectorHost:
             collector.get_open_grants(),
             collector.empty_slot_count,
             collector.get_alert_time(),
+            is_overdue and collector.scheduler.can_plan(tick.second),
         )
 
     def _execute_request(self, object_id: int, request: messages.Request) -> messages.Result:

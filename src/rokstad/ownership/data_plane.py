@@ -182,8 +182,12 @@ class DataPlane:
         self._runtime.advance_time(now)
         self._runtime.workers.advance_time()
         self._transfers.advance_time()
-        if self._shedder.record_step(now, self._runtime.workers.get_queueing_delay()):
-            for link in self._shedder.choose_offers(self._is_late):
+        workers = self._runtime.workers
+        delays = workers.get_delay(), workers.get_queueing_delay()
+        if count := self._shedder.record_step(
+            now, *delays, self._runtime.counters["missed_beacons"]
+        ):
+            for link in self._shedder.choose_offers(count, self._is_late):
                 self._runtime.events.append(ResignationRequested(link, "overloaded"))
         includes_idle = self._idle_timer.poll_expiry()
         self._side_information.advance_time(includes_idle=includes_idle)

@@ -120,7 +120,8 @@ class TickResult(_Message):
 
     `records` are in the form that replicas store. They lack `overwritten`, the ranges that sensors
     no longer hold. `is_urgent` says that they must not wait for a batch. A packet of the next tick
-    that ends after `alert_time_us` may be an alert.
+    that ends after `alert_time_us` may be an alert. `has_missed_beacon` says that the tick could
+    have had a beacon, had the worker reached it in time.
     """
 
     records: list[PackedRecord]
@@ -131,6 +132,7 @@ class TickResult(_Message):
     open_grants: OpenGrants
     empty_slot_count: int
     alert_time_us: int
+    has_missed_beacon: bool = False
 
 
 class StatusReport(_Message):
