@@ -46,9 +46,10 @@ from rokstad.storage.segment import Segment
 from rokstad.storage.segment_transfer import Piece
 from rokstad.storage.summary import get_horizon, merge_records
 
-# With more, the links would all send at once, and then all wait for their replicas at once.
-_MAX_ACTIVE_PERIODS = 2
-_MAX_ACTIVE_SEGMENTS = 12
+# With fewer, the store is idle while the owners sync their files. With many more, the links would
+# all send at once, and then all wait for their replicas at once.
+_MAX_ACTIVE_PERIODS = 4
+_MAX_ACTIVE_SEGMENTS = 24
 # Once a majority has a period, the link waits this long for its other replicas.
 _STRAGGLER_SECONDS = 30.0
 _CHECK_TIMEOUT_SECONDS = 5.0
