@@ -262,6 +262,8 @@ def split_runs(
         return []
     starts, ends = np.maximum(runs[:, START], start), np.minimum(runs[:, END], end)
     counts = np.ceil(runs[:, ROW_COUNT] * ((ends - starts) / (runs[:, END] - runs[:, START])))
+    if (total_count := int(counts.sum())) <= row_count:
+        return [Piece(int(starts[0]), int(ends.max()), total_count)]
     # A piece begins with the first run of a second, after each multiple of `row_count`.
     groups = ((np.cumsum(counts) - counts) // row_count)[starts.searchsorted(starts)]
     firsts = np.flatnonzero(np.diff(groups, prepend=-1))
