@@ -1,6 +1,6 @@
 # Weak sensors, cold starts, bursts and earthquakes
 
-Issue 37 treats these as one problem, a short backlog. Only the weak sensors met their target. Figures are from the FSK radio, on seeds from 70001 unless stated.
+These are one problem, a short backlog. Only the weak sensors met their target. Figures are from the FSK radio, on seeds from 70001 unless stated.
 
 ## Weak sensors
 

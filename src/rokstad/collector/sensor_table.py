@@ -5,7 +5,7 @@
 | PRESENT        | a run of empty slots that its loss cannot explain  | UNRESPONSIVE   |
 | UNRESPONSIVE   | that run, or one of the whole link, has lasted     | ABSENT         |
 | any            | an answer                                          | PRESENT        |
-| any            | its flash can hold nothing more that is wanted     | RETIRED        |
+| any            | its flash can hold nothing more that is needed     | RETIRED        |
 """
 
 import enum
