@@ -318,8 +318,10 @@ def test_device_of_another_installation_is_neither_stored_nor_acknowledged(chang
 
 
 @pytest.mark.parametrize("seed", range(8))
-def test_device_with_another_key_does_not_suspend_a_stopped_sensor(seed):
+@pytest.mark.parametrize("has_rates", [True, False])
+def test_device_with_another_key_does_not_suspend_a_stopped_sensor(has_rates, seed):
     run = LinkRun(create_values(3, 40), max_age=6, seed=seed, start=START + seed)
+    run.start_collector(run.epoch, is_rate_table_complete=has_rates)
     rival = Rival(run, sensor_key=random.Random(seed).randbytes(32))
     assert (run.run_to_completion(timeout_seconds=30).ages >= 0).all()
     run.run_until(400)

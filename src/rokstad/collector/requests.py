@@ -285,15 +285,21 @@ class RequestFinder:
         return Request(need, ready_second, block.end, row.address, block.end + wait_seconds, block)
 
     def _choose_report(self, row: SensorRow) -> GrantKind | None:
-        series, has_stopped = row.series, row.sampled_until is not None
         if row.awaits_stream or row.awaits_branch:
             return None
         if row.stream_attempts:
             # Two devices that are not admitted would collide, and an admitted one would not answer.
             is_shared = row.stream_attempts % (_IDENTITY_PERIOD - row.has_second_device) == 0
             return GrantKind.IDENTITY_REPORT if is_shared else GrantKind.STREAM_REPORT
-        if row.needed_report == GrantKind.IDENTITY_REPORT:
-            return row.needed_report
+        kind = self._choose_state_report(row)
+        if row.needed_report != GrantKind.IDENTITY_REPORT:
+            return kind
+        # A second device renews the suspicion forever, so the two reports take turns.
+        kinds = filter(None, (GrantKind.IDENTITY_REPORT, kind))
+        return min(kinds, key=lambda each: row.answer_seconds.get(each, -UNBOUNDED))
+
+    def _choose_state_report(self, row: SensorRow) -> GrantKind | None:
+        series, has_stopped = row.series, row.sampled_until is not None
         if not row.is_reachable or row.sampled_until == NEVER_SAMPLED:
             return None
         lacks_start = series.start is None and (has_stopped or self._estimate_start(row) is None)
@@ -309,7 +315,7 @@ class RequestFinder:
             # It is not asked for a block that could introduce it.
             is_needed = lacks_start or needs_rate or series.start is not None
             return GrantKind.STREAM_REPORT if is_needed else None
-        if row.needed_report or lacks_start:
+        if row.needed_report == GrantKind.BOUNDS_REPORT or lacks_start:
             return GrantKind.BOUNDS_REPORT
         return GrantKind.RATE_REPORT if needs_rate else None
 
