@@ -13,6 +13,7 @@ from rokstad.formats.scenario import RadioSettings
 from rokstad.protocol.beacon import RateCommand
 from rokstad.protocol.grants import STREAM_KINDS, GrantKind
 from rokstad.protocol.link import Packet
+from rokstad.protocol.open_grants import OpenGrants
 from rokstad.protocol.ranges import find_gaps
 from rokstad.protocol.rates import Epoch
 from rokstad.protocol.streams import MIN_BRANCH_ID
@@ -321,7 +322,8 @@ def test_device_of_another_installation_is_neither_stored_nor_acknowledged(chang
 @pytest.mark.parametrize("has_rates", [True, False])
 def test_device_with_another_key_does_not_suspend_a_stopped_sensor(has_rates, seed):
     run = LinkRun(create_values(3, 40), max_age=6, seed=seed, start=START + seed)
-    run.start_collector(run.epoch, is_rate_table_complete=has_rates)
+    no_grants = OpenGrants(0, 0, 3, (0, 0))
+    run.start_collector(run.epoch, is_rate_table_complete=has_rates, open_grants=no_grants)
     rival = Rival(run, sensor_key=random.Random(seed).randbytes(32))
     assert (run.run_to_completion(timeout_seconds=30).ages >= 0).all()
     run.run_until(400)
