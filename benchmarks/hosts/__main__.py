@@ -48,7 +48,12 @@ def main() -> None:
     command.add_argument("cluster", type=Path)
     command.add_argument("part", type=int, help="from 0")
     command.add_argument("--seconds", type=int, default=1020)
-    command.add_argument("--start", type=float, default=0, help="the earliest Unix time to begin")
+    command.add_argument(
+        "--start",
+        type=int,
+        default=0,
+        help="the earliest Unix time to begin; with a history, the exact one",
+    )
     command.add_argument("--earthquake", type=int, metavar="SECOND", help="at the last dams")
     command.add_argument(
         "--backhaul-outage",

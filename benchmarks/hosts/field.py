@@ -17,11 +17,12 @@ import msgspec
 import numpy as np
 
 from benchmarks.fleet import alarms, consumers, report
-from benchmarks.fleet.checker import convert_to_seconds, count_violations
-from benchmarks.fleet.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment
+from benchmarks.fleet.checker import count_violations
+from benchmarks.fleet.deployment import Deployment
 from benchmarks.fleet.monitor import run_periodically
 from benchmarks.fleet.saturating_field import SECONDS_VARIABLE, map_seconds
 from benchmarks.fleet.workload import Workload, add_workload_options, generate_workload
+from benchmarks.hosts import timed_field
 from benchmarks.hosts.history import History
 from rokstad.client import Client
 from rokstad.context.settings import load_settings
@@ -31,7 +32,7 @@ from rokstad.formats.scenario import BackhaulOutage, ScenarioSettings, load_scen
 from rokstad.node.control.configuration_store import load_node_configuration
 from rokstad.storage.coverage import DAY_SECONDS, HOUR_SECONDS
 from rokstad.storage.packed_summary import PERIOD_SECONDS
-from tests.support.cluster import ProcessCluster, run_command, wait_until
+from tests.support.cluster import ProcessCluster, run_command
 
 _SETTINGS_NAME = "fleet.json"
 _LINK_STREAM_COUNT, _QUERY_CONSUMER_COUNT = 12, 4
@@ -121,16 +122,6 @@ def plan_history_queries(
     ]
 
 
-def wait_for_first_reading(workload: Workload, client: Client, launch_second: int) -> int:
-    """Return the Unix time of the first reading of a field that started after `launch_second`."""
-
-    def list_seconds() -> list[int]:
-        table = client.read_readings(link=min(workload.links), start=launch_second)
-        return convert_to_seconds(table.filter(table["value"].is_valid())["timestamp"]).tolist()
-
-    return min(wait_until(list_seconds, RECOVERY_TIMEOUT_SECONDS))
-
-
 def plan_consumers(workload: Workload, seed: int) -> list[list[consumers.Consumer]]:
     """Return the consumers of each process: all of the part, single links, and queries."""
     rng = np.random.default_rng(seed)
@@ -172,11 +163,17 @@ def start_saturating_field(deployment: Deployment) -> subprocess.Popen[bytes]:
     return deployment.start_field(*options, module="benchmarks.fleet.saturating_field")
 
 
+def start_timed_field(deployment: Deployment) -> subprocess.Popen[bytes]:
+    """A gap after the history would cost each sensor a report."""
+    os.environ[timed_field.START_VARIABLE] = str(deployment.workload.start_second)
+    return deployment.start_field("--start-now", "--workers=1", module=timed_field.__name__)
+
+
 def run_part(
     cluster: Path,
     part: int,
     seconds: int,
-    start: float,
+    start: int,
     directory: Path,
     output: Path,
     earthquake: int | None,
@@ -189,7 +186,7 @@ def run_part(
     workload, cut_links = generate_part(
         directory / "scenario", settings, part, seconds, earthquake, backhaul_outage
     )
-    output.mkdir(exist_ok=True)
+    workload = replace(workload, start_second=start if history else None)
     with contextlib.ExitStack() as stack:
         client = stack.enter_context(Client.from_directory(cluster))
         deployment = Deployment(directory, workload, ProcessCluster(cluster), client)
@@ -198,15 +195,17 @@ def run_part(
             alarms.set_limit_rules(deployment)
             survey = partial(survey_cluster, client, output / "survey.jsonl")
             stack.enter_context(run_periodically(survey, _SURVEY_INTERVAL_SECONDS))
-        time.sleep(max(0, start - time.time()))
         groups = plan_consumers(workload, settings["seed"] + part)
-        start_field = start_saturating_field if is_saturating else Deployment.start_real_time_field
-        launch_second, field = int(time.time()), start_field(deployment)
         if history:
-            start_second = wait_for_first_reading(workload, client, launch_second)
-            workload = replace(workload, start_second=start_second)
-            deployment = replace(deployment, workload=workload)
             groups.append(plan_history_queries(cluster, workload, history, settings["seed"] + part))
+            field = start_timed_field(deployment)
+        time.sleep(max(0, start - time.time()))
+        if not history:
+            field = (
+                start_saturating_field(deployment)
+                if is_saturating
+                else deployment.start_real_time_field()
+            )
         with consumers.start_consumers(
             deployment, groups[: 1 if is_saturating else None]
         ) as pending:
