@@ -81,19 +81,20 @@ class WriteOperation:
 
 @dataclass(eq=False)
 class ReadOperation:
-    """A read of at most `MAX_BATCH_READINGS` readings. The callback runs only on success."""
+    """A read of at most `max_readings` readings. The callback runs only on success."""
 
     link: str
     ranges: list[SensorRange]
     callback: Callable[[list[Block], list[LogChunk]], None]
     chunk_keys: Sequence[str] = ()
+    max_readings: int = MAX_BATCH_READINGS
     blocks: list[Block] = field(default_factory=list)
     chunks: list[LogChunk] = field(default_factory=list)
     errors: dict[str, Exception] = field(default_factory=dict)
 
     def execute_on(self, store: Store) -> None:
         try:
-            self.blocks = store.read_blocks(self.link, self.ranges, MAX_BATCH_READINGS)
+            self.blocks = store.read_blocks(self.link, self.ranges, self.max_readings)
             self.chunks = store.read_chunks(self.link, self.chunk_keys)
         except (StorageError, ValueError) as error:
             self.errors[self.link] = error

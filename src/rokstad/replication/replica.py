@@ -7,7 +7,7 @@ from rokstad.protocol.rates import NO_EPOCH
 from rokstad.protocol.records import ENTRY_PART_PREFIX, Block, LogChunk
 from rokstad.replication import messages
 from rokstad.replication.comparison import answer_query
-from rokstad.replication.disk import ReadOperation
+from rokstad.replication.disk import MAX_BATCH_READINGS, ReadOperation
 from rokstad.replication.epochs import admits_epoch
 from rokstad.replication.promise import Promise
 from rokstad.replication.repair import Repairer
@@ -19,6 +19,8 @@ from rokstad.replication.transfers import TransferScheduler
 _OWNER_TIMEOUT_SECONDS = 2.5
 # About 1 MB of entries.
 _MAX_REPLY_PARTS = 4
+# The history of 360 sensors' predictor. Each further batch would decode the same log entries again.
+_MAX_HISTORY_READINGS = 360_000
 
 
 def answer_summary_request(
@@ -46,7 +48,8 @@ def answer_block_request(
 
     has_parts = any(key.startswith(ENTRY_PART_PREFIX) for key in request.chunk_keys)
     chunk_keys = request.chunk_keys[: _MAX_REPLY_PARTS if has_parts else None]
-    read = ReadOperation(context.link, request.ranges, send_blocks, chunk_keys)
+    max_readings = _MAX_HISTORY_READINGS if request.is_history else MAX_BATCH_READINGS
+    read = ReadOperation(context.link, request.ranges, send_blocks, chunk_keys, max_readings)
     context.runtime.disk.submit_read(read, is_urgent=request.is_history)
 
 
