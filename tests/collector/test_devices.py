@@ -112,6 +112,18 @@ def test_flash_that_lacks_collected_seconds_is_stored_apart(is_restored, max_pac
     rival.assert_acknowledged_samples_are_stored(700)
 
 
+def test_inclusion_of_the_only_running_device_ends_its_report_as_a_duplicate():
+    run = LinkRun(create_values(3, 400), max_age=20).run_until(200)
+    run.field.devices[0].reboot(START + 9999)
+    Rival(run.run_until(230))
+    assert run.run_until(390).collector.list_duplicate_addresses() == [0]
+    branches = run.summary.branches
+    key = max(branches)
+    branches |= {0: replace(branches[key], stream_id=0), key: replace(branches[0], stream_id=key)}
+    run.start_collector(Epoch(2, 1))
+    assert run.collector.list_duplicate_addresses() == []
+
+
 def test_restored_flash_first_sends_its_seconds_after_the_end_of_the_series():
     run = LinkRun(create_values(3, 900), max_age=20).run_until(300)
     flash = copy_flash(run)

@@ -150,15 +150,22 @@ class LinkCollector:
             is_complete=is_rate_table_complete, get_revision=self._get_revision,
             unverified_revision=unverified.revision if unverified else None,
         )  # fmt: skip
+        # After an inclusion, the former series is another branch, whose device was no duplicate.
+        other_branches = [
+            each
+            for each in branches
+            if each.stream_id != each.address
+            and each.address in self._memory.duplicates
+            and each.streams[-1].stream_id != table.entries[each.address].stream_id
+        ]
         self._records += load_streams(table, branches, second)
         decoder = Decoder(self._risk, self._statistics.counters)
         self.receiver = Receiver(config, table, side_information, decoder, self._statistics)
         self._others = SecondDevices(
             config, summary, repairing or {}, self.receiver, decoder, self._series
         )
-        for branch in branches:
-            if branch.stream_id != branch.address and branch.address in self._memory.duplicates:
-                self._others.record_branch(branch, second, is_heard=True)
+        for branch in other_branches:
+            self._others.record_branch(branch, second, is_heard=True)
         self._sensors = SensorTable(self._series, table.entries, config.budget, length, second)
         self._layout = StandingLayout(
             BlockGrid.from_config(config),
