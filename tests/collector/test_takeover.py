@@ -7,8 +7,8 @@ from rokstad.protocol.rates import Epoch
 from tests.support.link import START, LinkRun, create_values
 
 
-def test_new_collector_continues_retries_with_syndromes():
-    run = LinkRun(create_values(30, 400)).run_until(300)
+def test_new_collector_continues_retries_with_syndromes_unless_they_are_overdue():
+    run = LinkRun(create_values(30, 400)).run_until(303)
     run.transform_arrivals = lambda arrivals: []
     run.run_until(306).start_collector(Epoch(2, 1))
     run.transform_arrivals = list

@@ -56,7 +56,8 @@ class FrameContext(NamedTuple):
     """The frame that a grant is for.
 
     `airtime_price` is what a reserved but unused bit costs, relative to a transmitted one.
-    `known_terms` are those that the beacon can repeat cheaply.
+    `known_terms` are those that the beacon can repeat cheaply. A block whose end is in
+    `overdue_ends` is delayed by its own retries, and not by a backlog.
     """
 
     second: int
@@ -64,6 +65,7 @@ class FrameContext(NamedTuple):
     airtime_price: float
     miss_probability: float
     known_terms: Sequence[Terms]
+    overdue_ends: range = range(0)
 
 
 class _Plan(NamedTuple):
@@ -142,8 +144,9 @@ class GrantPlanner:
         return default if -3 <= tag_bits - default <= mode else tag_bits
 
     def plan_message(
-        self, block: BlockId, sample_count: int, context: FrameContext, kind: GrantKind
-    ) -> Grant:
+        self, block: BlockId, sample_count: int, context: FrameContext, kind: GrantKind,
+        *, is_fallback: bool,
+    ) -> Grant:  # fmt: skip
         """Return a grant of `kind` for a self-contained block, which is rarely too small."""
         tag_bits = self.choose_tag_bits(Mode.SELF_CONTAINED)
         costs = self._costs[block.address]
@@ -151,6 +154,9 @@ class GrantPlanner:
         if kind != GrantKind.CONTINUATION and costs.interval_seconds == 1:
             use = Demand(use.median_bits + LITERAL_BITS, use.spread_bits)
         size = self._prices.choose_max_size(use, tag_bits, context.airtime_price)
+        if is_fallback:
+            # What made the syndrome fail often makes the message longer too.
+            size += round(size * tuning.FALLBACK_HEADROOM * (1 - context.airtime_price))
         if kind == GrantKind.INTRODUCTION:
             # A cold start is fastest if the margin holds one byte of the stream's header.
             size = max(size - 1, get_min_packet_size(tag_bits)) + INTRODUCTION_BYTES
@@ -333,6 +339,9 @@ class GrantPlanner:
         if is_explained or costs.kind.is_failing or not context.is_leased:
             max_count = MAX_INCREMENTS
         elif costs.is_erratic or self._suspects_corruption(progress):
+            max_count = 1
+        # Each further increment may fail and take another round trip, which a message rules out.
+        if block.end in context.overdue_ends:
             max_count = 1
         message_bits = DEFAULT_TAG_BITS[Mode.SYNDROME] + self._estimate_body_bits(block)
         if count >= max_count or bit_count > costs.kind.increment_success * message_bits:

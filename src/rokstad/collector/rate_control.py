@@ -200,6 +200,8 @@ class RateController:
         is_searchable &= block.end - block.start >= _MIN_SYNDROME_SECONDS
         # Its syndromes may have failed, and this collector may end before another series of them.
         is_searchable &= block.start != self._stalled_starts.get(address)
+        # So may those of a block that was overdue for an earlier collector's retries.
+        is_searchable &= block.end >= self._first_second or block.end not in context.overdue_ends
         if is_searchable and (grant := self._planner.plan_grant(block, progress, context)):
             return grant
         kind = GrantKind.MESSAGE if is_bound else GrantKind.INTRODUCTION
@@ -211,7 +213,10 @@ class RateController:
             kind = GrantKind.CONTINUATION
         # A series whose start is unknown has probably begun with this collector.
         first = max(block.start, self._first_second if start is None else start)
-        return self._planner.plan_message(block, max(block.end - first, 1), context, kind)
+        sample_count, is_fallback = max(block.end - first, 1), progress is not None
+        return self._planner.plan_message(
+            block, sample_count, context, kind, is_fallback=is_fallback
+        )
 
     def _allows_continuation(self, block: BlockId) -> bool:
         refused_start = self._refused_starts.get(block.address)

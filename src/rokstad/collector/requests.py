@@ -34,6 +34,8 @@ _FRONTIER_BLOCKS = tuning.FRONTIER_BLOCKS + 2
 _MAX_ROUND_BLOCKS = 5
 # Of this many attempts at a stream report, one is an identity report.
 _IDENTITY_PERIOD = 3
+# A sensor with a partly received block is called after this many empty slots.
+_IGNORED_RETRY_SLOTS = 2
 # An urgent block has at least this many seconds.
 _MIN_URGENT_SECONDS = 4
 
@@ -86,6 +88,13 @@ class Request(NamedTuple):
     grant: Grant | None = None
 
 
+def _may_ignore_retries(row: SensorRow) -> bool:
+    """A device that has lost its admission answers a call, but no increment or fragment."""
+    return row.miss_count >= _IGNORED_RETRY_SLOTS and any(
+        state.progress for state in row.blocks.values()
+    )
+
+
 @dataclass(slots=True)
 class RequestFinder:
     """Derives the requests of one frame, whose blocks can end up to `horizon`.
@@ -121,7 +130,7 @@ class RequestFinder:
         if kind := self._choose_report(row):
             yield self._create_request(Need.REPORT, row, kind)
         # A device that sends no blocks shows by a call that it needs an admission.
-        if row.presence is Presence.ABSENT or self._has_ended(row):
+        if row.presence is Presence.ABSENT or self._has_ended(row) or _may_ignore_retries(row):
             yield self._create_call(row)
         # A restarted device would answer with its report again.
         is_restarting = row.is_restarting and not row.rate.durable_stream_id

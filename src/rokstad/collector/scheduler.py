@@ -362,6 +362,9 @@ class Scheduler:
         self.is_leasing = self._should_lease()
         is_full = self.estimate_load() > tuning.MAX_SHORT_FRAME_LOAD
         second_count = pacer.choose_frame_seconds(is_leased=self.is_leasing, is_full=is_full)
+        # A burst probably hides this beacon too, and the link is idle until the next one.
+        if self.table.miss_count >= tuning.BURST_SLOTS:
+            second_count = BEACON_PERIOD_SECONDS
         if not self.table.reachable_count:
             second_count = pacer.max_frame_seconds
         if self._envelopes.detector.is_shaking:
@@ -399,6 +402,7 @@ class Scheduler:
             pacer.airtime_price,
             miss_probability,
             builder.known_terms,
+            self._list_overdue_ends(second),
         )
         self._accrue_credits(requests, second_count)
         service = FrameService(
@@ -521,6 +525,12 @@ class Scheduler:
         load, table = self._load, self.table
         share = min(load.usual, load.recent) if is_usual else load.recent
         return share * (1 + table.loss / (1 - table.get_miss_probability(2)))
+
+    def _list_overdue_ends(self, second: int) -> range:
+        """Return the ends of the overdue blocks. A backlog has none, since it must cost no more."""
+        if self._sweep.is_active or self._pacer.lag_seconds > BEACON_PERIOD_SECONDS:
+            return range(0)
+        return range(second - self._grid.block_length, second - tuning.OVERDUE_SECONDS)
 
     def _update_frontier(self) -> None:
         if self._second - self._frontier_second >= self._grid.block_length / 8:

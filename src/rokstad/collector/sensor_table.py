@@ -222,7 +222,7 @@ class SensorTable:
     _heard_count: int
     _weak_count: int
     # The link's current run of empty slots, and its run of answered ones.
-    _miss_count: int
+    miss_count: int
     _answer_count: int
     # The workspace of `find_frontier`.
     _prefix_ends: IntArray
@@ -301,7 +301,7 @@ class SensorTable:
 
     def is_unlikely_to_answer(self, row: SensorRow) -> bool:
         """While nearly all slots stay empty, the sensors that have missed none are tried first."""
-        is_suspect = row.miss_count > 0 and self._miss_count >= _MIN_SILENT_SLOTS
+        is_suspect = row.miss_count > 0 and self.miss_count >= _MIN_SILENT_SLOTS
         return is_suspect or row.presence is Presence.UNRESPONSIVE
 
     def charge_airtime(self, row: SensorRow, cell_us: int, second: int) -> None:
@@ -329,12 +329,12 @@ class SensorTable:
         row.frame_second = frame_second
         miss_probability = self.get_miss_probability(copy_count)
         is_typical = not row.is_weak or 2 * self._weak_count > self.reachable_count
-        if row.is_present and is_typical and not self._miss_count:
+        if row.is_present and is_typical and not self.miss_count:
             self._slot_count = min(self._slot_count + 1, _LOSS_MEMORY_SLOTS)
             self.loss += ((not is_answered) - miss_probability) / self._slot_count
             self.loss = min(max(self.loss, 0.0), _MAX_LOSS)
         # A run of the whole link's empty slots says nothing about one sensor.
-        if row.answer_count and self._miss_count <= row.miss_count and self.reachable_count:
+        if row.answer_count and self.miss_count <= row.miss_count and self.reachable_count:
             row.own_loss += ((not is_answered) - row.own_loss) / _MEMORY_BLOCKS
             if row.own_loss > (1 + miss_probability) / 2:
                 self._add_outlier(row.address)
@@ -352,7 +352,7 @@ class SensorTable:
         weight = 2 if row.is_weak and miss_count > row.mean_misses else row.answer_count + 1
         row.mean_misses += (miss_count - row.mean_misses) / weight
         self.weak_misses += row.is_weak * (miss_count - self.weak_misses) / _MEMORY_BLOCKS
-        row.miss_count = self._miss_count = 0
+        row.miss_count = self.miss_count = 0
         row.has_heard_session |= copy_count > 0
         self._answer_count += 1
         if self._answer_count == _RECOVERY_ANSWERS or not row.is_present:
@@ -407,13 +407,13 @@ class SensorTable:
         elif row.miss_count >= self._get_miss_limit(row, miss_probability):
             has_lasted = second - row.miss_second >= tuning.SILENCE_SECONDS
             self.set_presence(row, Presence.ABSENT if has_lasted else Presence.UNRESPONSIVE, second)
-        if not self._miss_count:
+        if not self.miss_count:
             self._miss_second = second
-        self._miss_count += 1
+        self.miss_count += 1
         if (
             second - self._miss_second >= tuning.SILENCE_SECONDS
-            and self._miss_count >= _MIN_SILENT_SLOTS
-            and miss_probability**self._miss_count < tuning.ABSENCE_PROBABILITY
+            and self.miss_count >= _MIN_SILENT_SLOTS
+            and miss_probability**self.miss_count < tuning.ABSENCE_PROBABILITY
         ):
             self._silenced_rows = [each for each in self.rows if each.is_reachable]
             for each in self._silenced_rows:

@@ -8,6 +8,10 @@ MAX_WAIT_SECONDS = 12
 LATE_SHARE = 0.005
 # Retries make no reading late by waiting once this share of the last hours' readings was late.
 LASTING_LATE_SHARE = 0.004
+# A block is overdue this many seconds after its end, unless it is part of a backlog.
+OVERDUE_SECONDS = 8
+# A frame has one beacon period once this many consecutive slots of the link were empty.
+BURST_SLOTS = 4
 # A beacon follows the previous one after at most this share of a lease.
 KEEPALIVE_SHARE = 0.5
 # The lease is not renewed while the blocks of more seconds than this wait for airtime.
@@ -55,9 +59,9 @@ SWEEP_LAG_GAIN = 2
 SHIFT_GAIN = 1.0
 # The load up to which single grants drain a lag. Beyond it, they are assumed to leave this share.
 MAX_POLLED_LOAD = 0.95
-MIN_SPARE_SHARE = 0.03
+MIN_SPARE_SHARE = 0.015
 # Rounds start once a lag would make half this many blocks per sensor late while it drains.
-SWEEP_LATE_BLOCKS = 3
+SWEEP_LATE_BLOCKS = 6
 # They end with this share of that lag.
 FINAL_LAG_SHARE = 0.5
 # Above this load, a frame without a lease has two beacon periods at least.
@@ -132,6 +136,8 @@ DEMAND_SPREAD = 0.65
 INCREMENT_DEVIATIONS = 1.9
 # Each further increment adds this many bits, times the square root of the block's length.
 INCREMENT_STEP_BITS = 7.0
+# With ample airtime, the cell of a message that replaces a failed syndrome is this much larger.
+FALLBACK_HEADROOM = 0.3
 # With ample airtime, a syndrome of a fixed size must be this much smaller than a message.
 FIXED_SIZE_PENALTY = 0.15
 # While most syndromes of its kind fail, it must be this much smaller in addition.
