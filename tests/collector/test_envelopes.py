@@ -113,3 +113,12 @@ def test_the_model_restarts_at_the_end_of_shaking_although_long_blocks_span_it()
     run = LinkRun(values, radio=RadioSettings(packet_overhead_bytes=8)).run_until(1300)
     group, _ = run.neighbourhood.find_group(LINK, 0, START + 1100, START + 1156)
     assert 615 <= group.regime_start - START <= 635
+
+
+def test_lasting_shaking_costs_no_probes_while_the_blocks_are_on_time():
+    values = create_values(14, 1200)
+    add_shaking(values, 500, 1100)
+    run = LinkRun(values, radio=RadioSettings(60, loss=0.01)).run_until(1100)
+    assert run.collector.scheduler._envelopes.detector.is_shaking
+    assert not run.counters["envelope_packets"]
+    assert len(list_covered_addresses(run.run_until(1100 + 60), 500, 1100)) == 14

@@ -41,8 +41,8 @@ STATE_KEY = "collector/envelopes/1"
 _SIZE_MEMORY, _MIN_BODY_BYTES, _MAX_BODY_BYTES = 48, 7, 32
 # A longer body has a symbol that is no index, and says nothing about other sensors.
 _MAX_USUAL_BODY_BYTES = 15
-# The seconds per probe during shaking: while blocks bring the extremes in time, and otherwise.
-_SHAKING_PROBE_SECONDS = 8, 2
+# The seconds per probe during shaking. While no block waits, the blocks show its end instead.
+_SHAKING_PROBE_SECONDS = 2
 # This many sensors are asked for the seconds in which a single probe was rough.
 _CONFIRMATION_COUNT = 8
 
@@ -117,8 +117,8 @@ class EnvelopePlanner:
             self._least_lag = lag
             self._start_round(second)
         self._was_shaking = detector.is_shaking
-        if detector.is_shaking:
-            count = (second - self._probe_second) // _SHAKING_PROBE_SECONDS[block_lag > 0]
+        if detector.is_shaking and block_lag > 0:
+            count = (second - self._probe_second) // _SHAKING_PROBE_SECONDS
             self._order_probes(min(count, 2), second, list(detector.indicators))
         elif block_lag <= length // 2:
             return
