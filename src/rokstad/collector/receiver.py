@@ -343,6 +343,7 @@ class Receiver:
             self._transfers[block].abandoned_bits = previous.lanes.layout.bit_count
             self._statistics.counters["fallbacks"] += not reception.lanes
         elif block not in self._transfers:
+            self._statistics.record_undecoded_seconds(block.address, block.end - block.start)
             self._transfers[block] = events.Transfer(
                 rate, size, bool(reception.lanes), reception.is_truncated
             )
@@ -434,7 +435,8 @@ class Receiver:
 
     def _discard_block(self, block: BlockId) -> None:
         self._receptions.pop(block, None)
-        self._transfers.pop(block, None)
+        if self._transfers.pop(block, None):
+            self._statistics.record_undecoded_seconds(block.address, block.start - block.end)
         self._waiting.pop(block, None)
 
     def _report_progress(self, block: BlockId | None) -> Iterator[ReceiverEvent]:

@@ -77,7 +77,9 @@ class LinkStatistics:
         self._slots *= decay
         self._empty_slots *= decay
         decay = (1 - 1 / _THROUGHPUT_SECONDS) ** seconds
-        self._recent_seconds = self._recent_seconds * decay + _THROUGHPUT_SECONDS * (1 - decay)
+        # The calls and envelopes that precede a backlog say nothing about its throughput.
+        recent_seconds = self._recent_seconds * decay + _THROUGHPUT_SECONDS * (1 - decay)
+        self._recent_seconds = recent_seconds if self._recent_readings else 0.0
         self._recent_readings *= decay
 
     def record_arrival(self, second: int) -> None:
@@ -85,6 +87,13 @@ class LinkStatistics:
         if self._last_arrival_second is None or second - self._last_arrival_second > self._max_age:
             self._recent_seconds = self._recent_readings = 0.0
         self._last_arrival_second = second
+
+    def record_undecoded_seconds(self, address: int, second_count: int) -> None:
+        """Count readings toward the throughput on arrival, since a backlog decodes in batches.
+
+        A negative `second_count` withdraws them once their block is decoded or discarded.
+        """
+        self._recent_readings += second_count / self.intervals.item(address)
 
     def record_packet(self, purpose: str, payload: bytes) -> None:
         """Count a packet that arrived, or a beacon that was sent."""
