@@ -35,7 +35,7 @@ _MAX_ROUND_BLOCKS = 5
 # Of this many attempts at a stream report, one is an identity report.
 _IDENTITY_PERIOD = 3
 # A sensor with a partly received block is called after this many empty slots.
-_IGNORED_RETRY_SLOTS = 2
+_IGNORED_RETRY_SLOTS = 3
 # An urgent block has at least this many seconds.
 _MIN_URGENT_SECONDS = 4
 

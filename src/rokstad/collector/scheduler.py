@@ -287,8 +287,12 @@ class Scheduler:
                 self._record_presence(row := rows[slot.address], event)
             case events.AlertVerified():
                 (row := rows[event.address]).alert_second = event.reading.second
-            case events.EnvelopeVerified() | events.ReportVerified(report=reports.Reading()):
+            case events.EnvelopeVerified():
                 (row := rows[event.address]).newest_second = self._second - BEACON_PERIOD_SECONDS
+            case events.ReportVerified(report=reports.Reading()):
+                if not (row := rows[event.address]).is_weak and self._sweep.is_active:
+                    self._sweep.record_newest_age(self._second - row.newest_second)
+                row.newest_second = self._second - BEACON_PERIOD_SECONDS
             case events.ReportVerified(report=reports.StreamReport()):
                 (row := rows[event.address]).is_restarting = event.is_restart
             case events.ReportVerified(report=reports.BoundsReport() as report):
@@ -433,7 +437,7 @@ class Scheduler:
             transfer.retry_count, self.frontier, self._second,
         )  # fmt: skip
         if event.newest and not row.is_weak:
-            self._sweep.record_trailer(self._second - row.newest_second)
+            self._sweep.record_newest_age(self._second - row.newest_second)
             row.newest_second = max(event.newest.second, row.newest_second)
         if last_symbol == ABSENT:
             if len(sample_indices := np.flatnonzero(event.symbols != ABSENT)):

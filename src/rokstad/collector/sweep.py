@@ -104,7 +104,7 @@ class Sweep:
             (self._get_cost() - self._lasting_cost) * second_count / _OVERLOAD_SECONDS
         )
 
-    def record_trailer(self, age: int) -> None:
+    def record_newest_age(self, age: int) -> None:
         """Adjust the rounds, given the `age` that a newest reading had when it was replaced."""
         limit = self._max_newest_age
         # An older one is from before the rounds.

@@ -48,7 +48,7 @@ MAX_SWEEP_BLOCKS = 7
 # A long block takes at most this share of the airtime that a second has free.
 MAX_PACKET_SHARE = 0.8
 # A backlog's rounds are so long that newest readings exceed twice `max_age` for this share of time.
-LATE_NEWEST_SHARE = 0.008
+LATE_NEWEST_SHARE = 0.007
 # A round becomes shorter by this multiple of its sensors' mean excess over that share.
 ROUND_GAIN = 2.0
 # Rounds take longer if the backlog would otherwise advance at less than this multiple of real time.
@@ -70,7 +70,7 @@ MAX_SHORT_FRAME_LOAD = 0.75
 # and a packet's fixed airtime.
 SWEEP_PAYLOAD_FACTOR = 1.4
 # A sensor is asked for its newest reading once its last trailer is this many rounds old.
-TRAILER_TIMEOUT_ROUNDS = 1.35
+TRAILER_TIMEOUT_ROUNDS = 1.3
 # After shaking, whose envelopes have stated the offsets, rounds and that timeout are this much
 # longer.
 SHAKEN_ROUND_FACTOR = 1.4
