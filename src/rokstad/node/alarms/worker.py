@@ -98,8 +98,10 @@ class LinkWorker(LinkEvaluator):
         self._inputs: tuple[Sequence[SensorInfo], Sequence[Rule]] | None = None
         # The addresses whose edited valid range has yet to be applied.
         self._revalidated_addresses: list[int] = []
+        # None during an evaluation. It also applies during a commit, whose writes may then wait.
+        self._screen: RecordScreen | None = None
         # So many records at the start of the feed's queue have passed the screen.
-        self._screen, self._screened_count = RecordScreen(), 0
+        self._screened_count = 0
         # The monotonic time of the last queued readings, and the link time at which a source's
         # condition has lasted for its persistence time.
         self._arrival_time, self._persistence_second = time.monotonic(), math.inf
@@ -119,7 +121,8 @@ class LinkWorker(LinkEvaluator):
         self.feed.add_records(records)
         if not _READING_TYPES.isdisjoint(map(type, records)):
             self._arrival_time = time.monotonic()
-        if self.is_idle and not (self.feed.is_behind or self._screen.may_cause_event(records)):
+        screen = None if self.feed.is_behind or self.feed.wakeup.is_set() else self._screen
+        if screen and not screen.may_cause_event(records):
             self._screened_count = len(self.feed.queue)
         else:
             self._skips_sources |= self.is_idle and not self.feed.is_behind
@@ -229,10 +232,10 @@ class LinkWorker(LinkEvaluator):
     def _discard_state(self) -> None:
         super()._discard_state()
         self.committer.is_closed = True
-        self._screen = RecordScreen()
+        self._screen = None
 
     async def _evaluate_readings(self) -> bool:
-        skips_sources = self._skips_sources and not self._is_new_period
+        skips_sources, self._screen = self._skips_sources and not self._is_new_period, None
         self._due_time, self._skips_sources, inputs = -math.inf, False, self._inputs
         self._update_channels()
         self.state.table.restore_revision = self._context.configuration.last_restore_revision
@@ -243,7 +246,7 @@ class LinkWorker(LinkEvaluator):
         await self._evaluate_series(monitor)
         is_deferred = self._merger.poll_deferral()
         feed.is_behind &= not is_deferred
-        self._screen, self._screened_count = RecordScreen(), 0
+        self._screened_count = 0
         records, is_behind = feed.take_records(), feed.is_behind
         stored, has_more = await feed.read_missed_blocks(monitor.find_unevaluated_ranges)
         feed.is_behind |= is_deferred
