@@ -80,3 +80,11 @@ def test_digit_groups_and_three_decimals_follow_the_other_cells(tmp_path, row):
 def test_invalid_file_names_the_line(tmp_path, text, message):
     with pytest.raises(InvalidInputError, match=message):
         read_text(tmp_path, text)
+
+
+def test_file_with_too_many_rules_is_refused_before_its_end_is_read(tmp_path):
+    rows = "".join(f"rule-{index},{index}\n" for index in range(10_000))
+    # Reading the last byte would raise an encoding error instead.
+    (tmp_path / "rules.csv").write_bytes(f"name,high\n{rows}".encode() + b"\xff")
+    with pytest.raises(InvalidInputError, match="at most 2000 rules"):
+        read_rules(tmp_path / "rules.csv")

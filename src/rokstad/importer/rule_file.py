@@ -1,11 +1,12 @@
 """Reading of alarm rules from a table whose columns are the fields of a rule."""
 
 from collections.abc import Iterable
+from itertools import islice
 from pathlib import Path
 
 import msgspec
 
-from rokstad.alarms.rule_edits import RuleEdit, convert_decoding_error
+from rokstad.alarms.rule_edits import MAX_RULE_COUNT, RuleEdit, convert_decoding_error
 from rokstad.alarms.rule_effects import check_rule_change
 from rokstad.alarms.rules import DEFAULT_RULES, LIMIT_LABELS, LimitRule, RateOfChangeRule, Rule
 from rokstad.errors import InvalidInputError
@@ -26,7 +27,11 @@ _IGNORED_COLUMNS = ("comment", "comments", "description", "note", "notes", "rema
 def read_rules(path: Path) -> list[Rule]:
     """Return a rule per row. An empty cell takes the default, and `type` is "limit" by default."""
     delimiter, header, row_iterator = find_header(path, _EXAMPLE_HEADER)
-    rows = list(row_iterator)
+    rows = list(islice(row_iterator, MAX_RULE_COUNT + 1))
+    if len(rows) > MAX_RULE_COUNT:
+        raise InvalidInputError(
+            f"{path}: at most {MAX_RULE_COUNT} rules are allowed, got more rows"
+        )
     numbers = NumberParser(select_cells(header, rows, _NUMERIC_COLUMNS), delimiter)
     names = [normalize_column_name(cell) for cell in header.cells]
     if repeated := [name for name in names if name and names.count(name) > 1]:
