@@ -15,7 +15,7 @@ def print_json(value: object) -> None:
 
 def print_table(titles: Sequence[str], rows: Iterable[Iterable[object]]) -> None:
     """Print `rows` in aligned columns."""
-    texts = [list(titles), *([format_cell(cell) for cell in row] for row in rows)]
+    texts = [list(map(format_cell, row)) for row in (titles, *rows)]
     # Rich's tables take about a millisecond per row, and fold the ids that users copy.
     widths = [max(map(cell_len, column)) for column in zip(*texts, strict=True)]
     typer.echo("\n".join("  ".join(map(set_cell_size, row, widths)).rstrip() for row in texts))

@@ -42,3 +42,4 @@ def write_report(
             "GET", "/api/v1/report", parameters, timeout_seconds=_TIMEOUT_SECONDS
         )
     output.write_bytes(response.content)
+    typer.echo(f"Wrote {output}")

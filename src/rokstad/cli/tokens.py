@@ -91,7 +91,7 @@ def reinstate_tokens(
     """Make tokens valid again after a restore or a recovery. Omit any that had been revoked."""
     for name in names:
         call_api(cluster, "POST", "tokens", name, "reinstatement")
-        typer.echo(f"Token {name} is not suspended.")
+        typer.echo(f"Reinstated token {name}.")
 
 
 def _resolve_expiry(text: str | None) -> str | None:
