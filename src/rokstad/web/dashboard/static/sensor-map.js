@@ -76,9 +76,13 @@ export function createSensorMap() {
     sensors = newSensors.filter((sensor) => sensor.problem !== "Retired");
     alarms = newAlarms;
     const positioned = sensors.filter((sensor) => sensor.position !== null);
-    const kinds = new Set((positioned.length > 0 ? positioned : sensors).map(formatKind));
-    for (const option of kindSelect.options) kinds.delete(option.value);
-    addOptions(kindSelect, [...kinds].sort().map((kind) => [kind, kind]));
+    const counts = new Map();
+    for (const kind of (positioned.length > 0 ? positioned : sensors).map(formatKind)) {
+      counts.set(kind, (counts.get(kind) ?? 0) + 1);
+    }
+    for (const option of kindSelect.options) counts.delete(option.value);
+    const kinds = [...counts.keys()].sort().sort((a, b) => counts.get(b) - counts.get(a));
+    addOptions(kindSelect, kinds.map((kind) => [kind, kind]));
     return drawMap();
   }
 

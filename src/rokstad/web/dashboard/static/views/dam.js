@@ -51,8 +51,9 @@ export function createDamView(dam) {
         alarmList.loadAlarms({ dam }).then((list) => loadAllAlarms(dam, list)),
         notes.loadAnnotations(),
       ]);
+      const inService = sensors.filter((sensor) => sensor.problem !== "Retired");
       const currentCount = sensors.filter((sensor) => sensor.problem === null).length;
-      caption.textContent = `${formatCount(sensors.length, "sensor")}, ${
+      caption.textContent = `${formatCount(inService.length, "sensor")}, ${
         formatCount(currentCount)
       } with a current value`;
       linkList.showLinks(fleet.cluster.links.filter((link) => link.dams.includes(dam)), fleet);
