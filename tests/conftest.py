@@ -3,6 +3,7 @@
 import os
 
 import pytest
+import structlog
 from hypothesis import HealthCheck, settings
 
 import rokstad.cli  # noqa: F401  # Limits BLAS to one thread, before NumPy is imported.
@@ -12,6 +13,9 @@ settings.register_profile(
     "deterministic", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
 )
 settings.load_profile("deterministic")
+# The default traceback, with its local variables, blocks a busy event loop for seconds.
+_renderer = structlog.dev.ConsoleRenderer(exception_formatter=structlog.dev.plain_traceback)
+structlog.configure([*structlog.get_config()["processors"][:-1], _renderer])
 
 # With more, the longest module bounds the time.
 _MAX_WORKERS = 14
