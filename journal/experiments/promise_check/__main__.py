@@ -31,7 +31,7 @@ def configure_cluster(d):
     d.fetch_json("formulas", method="PUT", json={"formulas": formulas})
     rules = [
         {"type": "limit", "name": name, "sensor": name, "high_high": 0.9 * SPIKE}
-        for name in (*REAL_SENSORS, "cal", "sum")
+        for name in (*REAL_SENSORS, "cal", "sum", "diff")
     ]
     d.fetch_json("alarms/rules", method="PATCH", json=rules)
     d.refuses_until = 0

@@ -18,8 +18,7 @@ from .record import (
 )
 
 BOUND, VALUE_STATES = 0.05 + 1e-9, ("ok", "uncertain")
-# The sensors with a limit, and the sensors whose spikes cross it.
-ALARM_INPUTS = {name: (name,) for name in REAL_SENSORS} | {"cal": ("e1a",), "sum": ("e1b", "e2a")}
+LIMITED_SENSORS = [*REAL_SENSORS, "cal", "sum", "diff"]
 
 
 def decode_value(record, value):
@@ -294,7 +293,7 @@ def _list_webhook_states(record):
 def check_alarms(record):
     """Each excursion of a series is one occurrence, and the webhook ends with the listed state."""
     newest = _list_webhook_states(record)
-    for sensor_id in ALARM_INPUTS:
+    for sensor_id in (each for each in LIMITED_SENSORS if each in record.final):
         alarms = [
             each
             for each in record.final_alarms
@@ -315,6 +314,20 @@ def check_alarms(record):
         keys = "is_active", "occurrence_count"
         if any(newest.get(alarm["id"], {}).get(key) != alarm[key] for key in keys):
             yield f"the list has {alarm}, and the webhook {newest.get(alarm['id'])}"
+
+
+def check_false_alarms(record):
+    """A limit raises only if the series reaches it at that time, or within that envelope."""
+    for received_at, event in record.events:
+        alarm = event["alarm"]
+        if event["type"] == "raised" and alarm["condition"] == "high_high":
+            start = parse_time(event["sampled_at"])
+            end = received_at if "not known yet" in alarm["message"] else start + 1
+            if (
+                max(_list_final_values(record, alarm["sensor_id"], start, end), default=0)
+                < 0.9 * SPIKE
+            ):
+                yield f"{alarm['sensor_id']} at {event['sampled_at']}: {alarm['message']}"
 
 
 def check_orphaned_alarms(record):
@@ -411,6 +424,7 @@ def list_mutants(record):
         "check_alarms": lambda m: m.final["w1b"].update(
             {0: ("ok", 0, 0, 1), 1: ("ok", SPIKE, 0, 1)}
         ),
+        "check_false_alarms": lambda m: m.final.update({name: {} for name in LIMITED_SENSORS}),
         "check_orphaned_alarms": add_active_alarm,
         "check_event_ids": change_event,
         "check_edge_warnings": lambda m: m.edge_spikes.append(("w1a", 0, 1)),

@@ -409,6 +409,21 @@ class Faults:
         d.erase_disks(owner)
         d.start_nodes(owner)
 
+    def move_inputs_together_in_backlog(self):
+        """Both inputs of a difference spike together, in and after a radio outage."""
+        d = self.d
+        links = self.rng.sample(["e1", "e2"], self.rng.randint(1, 2))
+        d.kill_processes(*map(LINK_PROCESSES.get, links))
+        start = math.ceil(time.time()) + 0.5
+        for offset, seconds in (20, 4), (self.rng.randrange(140, 155), self.rng.randrange(3, 25)):
+            spike = start + offset, start + offset + seconds
+            self.record.spikes += [(name, *spike) for name in ("e1b", "e2a")]
+        time.sleep(150)
+        for link in links:
+            d.start_gateway(link)
+            time.sleep(self.rng.uniform(0, 10))
+        self.wait_for_spikes()
+
     def partition_zones_at_random(self):
         """Overlapping one-way partitions of a zone and of the dams, with pauses and kills."""
         d = self.d
@@ -461,5 +476,6 @@ FAULT_NAMES = [
     "replace_node_with_damage",
     "include_copied_flash",
     "cut_radio_with_failover",
+    "move_inputs_together_in_backlog",
     "partition_zones_at_random",
 ]

@@ -16,6 +16,7 @@ REAL_SENSORS = {"e1a": "e1", "e1b": "e1", "e2a": "e2", "e2b": "e2", "w1a": "w1",
 FORMULAS = {
     "cal": ('2 * "e1a" + 1', ("e1a",), lambda a: 2 * a + 1),
     "sum": ('"e1b" + "e2a"', ("e1b", "e2a"), lambda a, b: a + b),
+    "diff": ('"e1b" - "e2a"', ("e1b", "e2a"), lambda a, b: a - b),
     "fsq": ('"f0" ^ 2 / 10 + "f5"', ("f0", "f5"), lambda a, b: a * a / 10 + b),
 }
 MANUAL_SENSOR, MANUAL_FORMULA = "manual", "manual3"
