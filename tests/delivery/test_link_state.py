@@ -20,8 +20,12 @@ def test_link_is_catching_up_until_the_backlog_of_an_outage_has_arrived():
         status = run.run_until(second).collector.get_status()
         view = LinkView(LINK, ["dam"], SENSOR_COUNT, "node", ["node"])
         view.time, view.health = convert_to_datetime(status.second), _build_link_health(status)
+        is_missing = run.ages[:second] < 0
+        view.age = second - int(is_missing.any(axis=1).argmax())
         states[second] = _classify_link(view, SENSOR_COUNT, MAX_AGE)
         if states[second] == "normal":
-            assert (run.ages[: second - 2 * MAX_AGE] >= 0).all()
+            assert not is_missing[: -2 * MAX_AGE].any()
+        if second >= 1060 and is_missing[:-MAX_AGE].sum() > 2 * SENSOR_COUNT:
+            assert states[second] == "catching_up"
     actual = [states[second] for second in (390, 900, 1100, 1890)]
     assert actual == ["normal", "radio_silent", "catching_up", "normal"]
