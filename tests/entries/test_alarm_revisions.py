@@ -215,6 +215,14 @@ async def test_newest_readings_of_different_seconds_raise_and_the_backlog_correc
     assert list_occurrences(node) == [("high", 1070, 1270, 1)]
 
 
+async def test_newest_readings_raise_while_one_backlog_is_far_ahead_of_the_other():
+    node = await create_backlog()
+    await node.collect_values("p", 1, [0] * 70_000)
+    await node.evaluate_alarms()
+    readings = [("LM"[index % 2], 90_000 + 50 * index, 30 * (1 - index % 2)) for index in range(8)]
+    assert [event[2] for event in await add_newest_readings(node, *readings)] == ["raised"]
+
+
 async def test_inputs_that_move_together_raise_nothing_in_a_backlog():
     node = await create_backlog()
     readings = [("LM"[index % 2], 1000 + 50 * index, 30 * index) for index in range(12)]
@@ -242,6 +250,13 @@ async def test_backlog_raises_for_the_second_of_a_provisional_row():
     await node.collect_values("baro", 1, [-30 * (second == 1100) for second in range(1, 1300)])
     await node.evaluate_alarms()
     assert list_occurrences(node) == [("high", 1100, 1101, 1)]
+
+
+async def test_envelope_raises_with_the_stored_rows_of_a_current_input():
+    node = await create_backlog()
+    await node.collect_values("baro", 1, [5] * 500)
+    await node.write_records("L", [Envelope(0, 1, 400, 0, 70, 0, 399, True)])
+    assert (await node.evaluate_alarms())[0] == ("c", "high", "raised", 1)
 
 
 @pytest.mark.parametrize(("baro_maximum", "is_raised"), [(5, True), (60, False)])

@@ -118,7 +118,9 @@ class EarlyRows:
                 continue
             start, end = min(sample.start for _, sample in pending), pending[-1][1].second + 1
             for source in each.piece.inputs:
-                key, first = get_input_key(source.sensor), start - _get_age(source)
+                # An envelope can span days, which is too many readings for one step.
+                first = max(start, end - _MAX_SPAN_SECONDS) if has_radio(source.sensor) else start
+                key, first = get_input_key(source.sensor), first - _get_age(source)
                 read = inputs.setdefault(key, ComputedSeries(source.sensor, first, end))
                 read.position, read.end = min(read.position, first), max(read.end, end)
         return list(inputs.values())
@@ -205,7 +207,8 @@ class EarlyRows:
             key, age = get_input_key(source.sensor), _get_age(source)
             rows = stored.get(key, EMPTY_ROWS)
             samples = [e for e in self._samples[key] if e.start < end and start - age <= e.second]
-            if not (age or rows.seconds.size or any(e.start < e.second for e in samples)):
+            is_stored = not has_radio(source.sensor) or (rows.seconds[:1] <= start).any()
+            if not (is_stored or end - start <= age or any(e.start < e.second for e in samples)):
                 return []
             values = [value for each in samples for value in each.values]
             ranges.append([*hull, *values, *_list_samples(rows, start - age, end)])

@@ -110,8 +110,15 @@ class SeriesFeed(ReadingFeed):
             for run in await self.read_runs(series)
         )
 
-    async def read_runs(self, series: Iterable[ComputedSeries]) -> list[ComputedRun]:
-        """Return the rows of `series`, or raise UnavailableError if an input has no owner."""
+    async def read_runs(
+        self,
+        series: Iterable[ComputedSeries],
+        add_record: Callable[[SensorInfo, ValueRecord], None] | None = None,
+    ) -> list[ComputedRun]:
+        """Return the rows of `series`, or raise UnavailableError if an input has no owner.
+
+        `add_record` gets the inputs' recent records that follow a gap.
+        """
         inventory = self._context.configuration.links
         stream, runs = ComputedStream(inventory, series, 0), list[ComputedRun]()
         # The polls whose positions have no rows yet.
@@ -125,10 +132,14 @@ class SeriesFeed(ReadingFeed):
             }
             for link, poll in polls.items():
                 stream.add_inputs(link, poll)
+                poll.early_sequence = 0 if add_record else None
             if all((link, poll.input_positions) in empty_polls for link, poll in polls.items()):
                 return runs
             for link, delta in (await self._send_polls(polls)).items():
                 stream.apply_inputs(link, delta)
+                for record in delta.early_records:
+                    assert add_record is not None
+                    add_record(inventory[link][record.stream_id], record)
                 inputs = delta.inputs or LinkDelta()
                 if not (inputs.blocks or inputs.entries or inputs.has_more):
                     empty_polls.add((link, polls[link].input_positions))

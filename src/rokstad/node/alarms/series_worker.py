@@ -254,7 +254,8 @@ class SeriesWorker(LinkWorker):
         parts = defaultdict[early_rows.InputKey, list[Rows]](list)
         if inputs := self._early_rows.list_stored_inputs(combined):
             with suppress(UnavailableError):
-                for run in await self.feed.read_runs(inputs):
+                # The follower does not poll an input that is far ahead of the others.
+                for run in await self.feed.read_runs(inputs, self._early_rows.add_record):
                     parts[early_rows.get_input_key(run.series.sensor)].append(run.rows)
         stored = {key: concatenate_rows(each) for key, each in parts.items()}
         for series in combined:
