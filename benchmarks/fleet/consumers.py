@@ -65,6 +65,7 @@ def follow_stream(
     link: str | None = None,
     completion_timeout_seconds: float = COMPLETION_TIMEOUT_SECONDS,
     is_whole_cluster: bool = True,
+    stall_timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS,
 ) -> ConsumerResult:
     """Follow `link`, or the whole fleet. After a timeout, the other readings count as missing."""
     deadline = time.time() + workload.duration + completion_timeout_seconds
@@ -80,7 +81,7 @@ def follow_stream(
             if batch.readings.num_rows:
                 checker.check_readings(batch.readings, now)
                 progress.append((now, checker.counts["checked"]))
-            is_stalled = now - progress[-1][0] > RECOVERY_TIMEOUT_SECONDS
+            is_stalled = now - progress[-1][0] > stall_timeout_seconds
             if checker.is_complete or is_stalled or now > deadline:
                 break
     return ConsumerResult(Counter(checker.get_final_counts()), link, checker.ages, progress)

@@ -102,6 +102,7 @@ def add_workload_options(parser: argparse.ArgumentParser) -> None:
         metavar="SECOND",
         help="use an irregular field, and shake a third of the dams from this second",
     )
+    parser.add_argument("--regular-field", action="store_true", help="also with --earthquake")
     parser.add_argument("--lossy-dam", action="store_true", help="30%% loss on the last dam")
     parser.add_argument(
         "--fsk", action="store_true", help="an FSK transceiver, and links of up to 300 sensors"
@@ -120,6 +121,7 @@ def add_workload_options(parser: argparse.ArgumentParser) -> None:
 def _generate_field(directory: Path, options: argparse.Namespace) -> Scenario:
     """Generate uneven links. A storm covers a sixth of the dams, and 2% of all sensors drift."""
     dam_count = -(-options.sensors // _SENSORS_PER_DAM)
+    is_regular = options.earthquake is None or options.regular_field
     settings = FieldSettings(
         sensor_count=options.sensors,
         dam_count=dam_count,
@@ -127,7 +129,7 @@ def _generate_field(directory: Path, options: argparse.Namespace) -> Scenario:
         seed=options.seed,
         storm_dam_count=0 if options.no_storm else -(-dam_count // 6),
         drift_fraction=0.0 if options.no_storm else 0.02,
-        physics=frozenset(() if options.earthquake is None else map(Physics, _EARTHQUAKE_PHYSICS)),
+        physics=frozenset(() if is_regular else map(Physics, _EARTHQUAKE_PHYSICS)),
     )
     radio = RadioSettings(**generate_stress.HARDWARE_RADIO if options.fsk else {})
     max_link_size = MAX_FSK_LINK_SIZE if options.fsk else layout.MAX_LINK_SIZE

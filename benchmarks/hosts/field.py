@@ -57,7 +57,7 @@ def generate_part(
     add_workload_options(parser)
     parser.set_defaults(sensors=settings["sensors"], seed=settings["seed"] + part, seconds=seconds)
     parser.set_defaults(earthquake=earthquake)
-    workload = generate_workload(directory, parser.parse_args(["--fsk"]), None)
+    workload = generate_workload(directory, parser.parse_args(["--fsk", "--regular-field"]), None)
     scenario, prefix = load_scenario(directory / "scenario.toml"), f"p{part}-"
     sensors = [
         msgspec.structs.replace(
@@ -130,9 +130,11 @@ def plan_consumers(workload: Workload, seed: int) -> list[list[consumers.Consume
     def draw_link() -> str:
         return links[consumers.draw_zipf_index(len(links), rng)]
 
+    # The stream of a cut link is silent for the whole outage.
+    follow_stream = partial(consumers.follow_stream, stall_timeout_seconds=workload.duration)
     return [
-        [partial(consumers.follow_stream, is_whole_cluster=False)],
-        [partial(consumers.follow_stream, link=draw_link()) for _ in range(_LINK_STREAM_COUNT)],
+        [partial(follow_stream, is_whole_cluster=False)],
+        [partial(follow_stream, link=draw_link()) for _ in range(_LINK_STREAM_COUNT)],
         [
             partial(consumers.repeat_queries, link=draw_link(), seed=index)
             for index in range(_QUERY_CONSUMER_COUNT)
