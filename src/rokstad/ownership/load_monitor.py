@@ -1,6 +1,7 @@
 """Measures the lag of a node's event loop and the delay of its workers."""
 
 import statistics
+import time
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable
@@ -26,16 +27,19 @@ class LoadMonitor:
         self._lags = deque([0.0] * _WINDOW_PROBE_COUNT, _WINDOW_PROBE_COUNT)
         self._worker_delays = self._lags.copy()
         self._bucket_counts, self._lag_sum_seconds = [0] * (len(_LAG_BUCKETS) + 1), 0.0
+        self._created_at = time.time()
 
     def build_histogram(self) -> HistogramMetricFamily:
         """Return the metric of all probes so far."""
         bounds = *map(str, _LAG_BUCKETS), "+Inf"
-        return HistogramMetricFamily(
+        histogram = HistogramMetricFamily(
             "rokstad_node_event_loop_lag_seconds",
             "Lateness of a periodic timer on the event loop.",
             list(zip(bounds, accumulate(self._bucket_counts), strict=True)),
             self._lag_sum_seconds,
         )
+        histogram.add_sample(f"{histogram.name}_created", {}, self._created_at)
+        return histogram
 
     def record_probe(self, lag_seconds: float) -> None:
         """Record the lateness of one step of the data plane's timer."""
