@@ -5,7 +5,6 @@ from typing import Annotated, Any, Literal
 
 import typer
 
-from rokstad.cli.api_calls import call_api
 from rokstad.cli.options import ClusterOption, JsonOption, SelectorOption
 from rokstad.cli.output import format_cell, print_json, print_table
 
@@ -27,9 +26,17 @@ def list_extremes(
     as_json: JsonOption = False,
 ) -> None:
     """Rank sensors by their largest excursion or change of level, also during a backlog."""
+    from rokstad.client.api import EXTREMES_TIMEOUT_SECONDS, Client
+
     selectors = {"sensor": sensor, "link": link, "dam": dam, "kind": kind}
     parameters = {**selectors, "start": start, "end": end, "order": order, "partial": True}
-    result = call_api(cluster, "GET", "extremes", params=parameters)
+    with Client.from_directory(cluster) as client:
+        result = client.send_request(
+            "GET",
+            "/api/v1/extremes",
+            {name: value for name, value in parameters.items() if value is not None},
+            timeout_seconds=EXTREMES_TIMEOUT_SECONDS,
+        ).json()
     if as_json:
         return print_json(result)
     rows = result["extremes"]

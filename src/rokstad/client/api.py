@@ -80,6 +80,8 @@ _MAX_CONSUMER_SECONDS = 1.0
 # Longer than a node waits for the failover of a link.
 _QUERY_TIMEOUT_SECONDS = 20.0
 _STATUS_TIMEOUT_SECONDS = 8.0
+# Its response begins only after every sensor has been read. Probes detect a silent node sooner.
+EXTREMES_TIMEOUT_SECONDS = 600.0
 # A change of 100,000 formulas takes up to a minute.
 _FORMULA_TIMEOUT_SECONDS = 120.0
 
@@ -325,7 +327,7 @@ class Client(EntryMethods):
     ) -> pa.Table:
         """Return each sensor's extremes and change of level in `[start, end)`, largest first."""
         parameters = build_parameters(selectors, start, end) | {"order": order}
-        body = self._get_json("extremes", ExtremesList, parameters)
+        body = self._get_json("extremes", ExtremesList, parameters, EXTREMES_TIMEOUT_SECONDS)
         return build_table(body.extremes, EXTREMES_SCHEMA)
 
     def get_installations(self, **selectors: Unpack[Selectors]) -> list[InstallationView]:

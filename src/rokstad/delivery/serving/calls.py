@@ -28,8 +28,8 @@ _Reply = TypeVar("_Reply")
 # How long a query waits for a link's next owner before it fails.
 FAILOVER_TIMEOUT_SECONDS = 10.0
 GATHER_TIMEOUT_SECONDS = 3.0
-# An owner needs up to 0.2 ms for each, so it is asked for about this many sensors at a time.
-_GATHER_SENSOR_COUNT = 4096
+# An owner is asked for about this many sensors at a time. Extremes take it up to 0.5 ms for each.
+_BATCH_SENSOR_COUNT, _EXTREMES_BATCH_SENSOR_COUNT = 4096, 1024
 # Links commit once a second, within about this time. A poll's owner waits this long for its other
 # links, and a stream for its other owners, so that a second makes one reply and one batch.
 COALESCING_SECONDS = 0.12
@@ -139,6 +139,7 @@ async def gather_from_owners(
     """Return the reply for each link of `request`. With `is_partial`, links can be missing."""
     replies: dict[str, _Reply] = {}
     progress_time = -math.inf
+    sensor_count = _EXTREMES_BATCH_SENSOR_COUNT if call is EXTREMES else _BATCH_SENSOR_COUNT
 
     async def gather_batch(node: str, addresses: dict[str, list[int]]) -> dict[str, _Reply]:
         # Computed for each attempt, since this node can be the one whose inventory is older.
@@ -155,7 +156,7 @@ async def gather_from_owners(
     async def gather_node_report(node: str, links: list[str]) -> Iterable[str]:
         nonlocal progress_time
         pending = {link: request.addresses[link] for link in links if link not in replies}
-        for addresses in _divide_addresses(pending):
+        for addresses in _divide_addresses(pending, sensor_count):
             if reply := await gather_batch(node, addresses):
                 replies.update(reply)
                 progress_time = time.monotonic()
@@ -171,12 +172,14 @@ async def gather_from_owners(
     return replies
 
 
-def _divide_addresses(addresses: Mapping[str, list[int]]) -> list[dict[str, list[int]]]:
-    """Return batches of whole links, each of which ends after `_GATHER_SENSOR_COUNT` sensors."""
+def _divide_addresses(
+    addresses: Mapping[str, list[int]], sensor_count: int
+) -> list[dict[str, list[int]]]:
+    """Return batches of whole links, with about `sensor_count` addresses each."""
     batches = defaultdict[int, dict[str, list[int]]](dict)
     offsets = accumulate(map(len, addresses.values()), initial=0)
     for (link, own), offset in zip(addresses.items(), offsets, strict=False):
-        batches[offset // _GATHER_SENSOR_COUNT][link] = own
+        batches[offset // sensor_count][link] = own
     return list(batches.values())
 
 
