@@ -14,6 +14,7 @@ from llvmlite import ir
 from numba import extending
 from numba.core import cgutils, types
 from numba.core.typing import templates
+from numpy.typing import NDArray
 
 from rokstad.arrays import FloatArray, inline_kernel
 
@@ -141,6 +142,12 @@ def _emit_maximum(builder: ir.IRBuilder, left: ir.Value, right: ir.Value) -> ir.
     return builder.select(builder.fcmp_ordered(">", left, right), left, right)
 
 
+def _emit_prefetch(builder: ir.IRBuilder, address: ir.Value) -> None:
+    pointer = builder.inttoptr(address, ir.IntType(8).as_pointer())
+    # A read, into all levels of the cache, of data.
+    _call_llvm(builder, "prefetch.p0", ir.VoidType(), pointer, *map(_INT32_IR, (0, 3, 1)))
+
+
 def _define_operator(name: str, instruction: str) -> None:
     def emit_operation(builder: ir.IRBuilder, left: ir.Value, right: ir.Value) -> ir.Value:
         right = right if right.type == _VECTOR_IR else _emit_broadcast(builder, right)
@@ -183,6 +190,15 @@ sum_lanes = _define_intrinsic(_emit_sum, _FLOAT, _VECTOR)
 # (left, right) has the larger value in each lane, and that of `right` if either is NaN.
 select_larger: Callable[[Vector, Vector], Vector]
 select_larger = _define_intrinsic(_emit_maximum, _VECTOR, _VECTOR, _VECTOR)
+_prefetch_address = _define_intrinsic(_emit_prefetch, types.none, _INT)
+
+
+@inline_kernel
+def prefetch_row(matrix: NDArray[Any], row: int) -> None:
+    """Begin to load both ends of `row` into the cache. A `row` out of range has no effect."""
+    address = np.int64(matrix.ctypes.data) + row * matrix.strides[0]
+    _prefetch_address(address)
+    _prefetch_address(address + matrix.strides[0] - 1)
 
 
 @inline_kernel

@@ -28,6 +28,7 @@ from rokstad.codec.hash_tree import absorb_symbol, count_symbol_bits
 from rokstad.codec.lanes import BIT_COUNT, BITS, Lanes, read_word
 from rokstad.codec.quantizer import ABSENT, INDEX_LIMIT, MISSING
 from rokstad.structs import compiled_struct
+from rokstad.vectors import prefetch_row
 
 MAX_NODES = 1 << 18
 
@@ -230,6 +231,11 @@ def search_tree(
             entry = entries[np.uint64(buckets[np.uint64(best)])]
             buckets[np.uint64(best)] = entry[_NEXT]
             node, symbol, rank = entry[_PARENT], entry[_SYMBOL], entry[_RANK]
+            # A deep search exceeds the cache, and the bucket's next entry is probably taken next.
+            following = entries[np.uint64(entry[_NEXT])]
+            prefetch_row(nodes, following[_PARENT])
+            prefetch_row(links, following[_PARENT])
+            prefetch_row(entries, following[_NEXT])
             values, link = nodes[np.uint64(node)], links[np.uint64(node)]
             state, metric, location = path.load_state(values), values[_METRIC], values[_LOCATION]
             depth, hash_state, row = link[_DEPTH], link[_HASH], link[_ROW]
