@@ -4,6 +4,7 @@ import heapq
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -541,17 +542,21 @@ class Scheduler:
             frontier, self._frontier_second = self.table.find_frontier(), self._second
             self.frontier = self.frontier if frontier is None else frontier
 
-    def _get_max_length(self, row: SensorRow) -> int:
+    def _get_max_body_size(self) -> int:
+        """Return the bytes after the tag that suit one packet."""
+        used_share = self.estimate_load() if self.is_leasing else self._layout.alert_share
+        room_us = round(max(1 - used_share, 0.1) * tuning.MAX_PACKET_SHARE * MICROSECONDS)
+        # A packet that needs a full duty credit would wait for as long as reports spend some.
+        room_us = min(room_us, self.table.rows[0].duty.depth_us // 4)
+        return self._airtime.get_capacity(room_us) - HEADER_BYTES
+
+    def _get_max_length(self, max_body_size: int, row: SensorRow) -> int:
         """Return the seconds that suit one packet of the sensor, and at least a block length."""
         length = self._grid.block_length
         # After shaking, the packets that short blocks add cost more than a sooner model saves.
         if not (self._sizer.allows_long_blocks(row.address) or self._envelopes.has_shaken):
             return length
-        used_share = self.estimate_load() if self.is_leasing else self._layout.alert_share
-        room_us = round(max(1 - used_share, 0.1) * tuning.MAX_PACKET_SHARE * MICROSECONDS)
-        # A packet that needs a full duty credit would wait for as long as reports spend some.
-        room_us = min(room_us, row.duty.depth_us // 4)
-        span = (self._airtime.get_capacity(room_us) - HEADER_BYTES) / max(row.body_size, 0.1)
+        span = max_body_size / max(row.body_size, 0.1)
         return min(int(span * length), get_max_block_seconds(length)) if span >= 1.5 else length
 
     def _update_sweep(self, frame: PlannedFrame) -> None:
@@ -592,7 +597,8 @@ class Scheduler:
         return RequestFinder(
             self.table, self._grid, self._airtime, self._second, horizon, self.frontier,
             self._origin, self._sweep, self._pacer.wait_seconds,
-            self._get_newest_interval(), self.urgent_starts, self._get_max_length,
+            self._get_newest_interval(), self.urgent_starts,
+            partial(self._get_max_length, self._get_max_body_size()),
             self._sizer.allows_trailer, self._has_standing_grant, self._envelopes,
         )  # fmt: skip
 

@@ -68,7 +68,7 @@ class Sweep:
         first = max((earliest - 1 - head) / stretch, earliest - 1 - head - max_shift)
         distance = first + (self._grid.positions[address].phase - head - shift - first) % -length
         distance += length
-        offset = math.ceil(round(min(distance * stretch, distance + max_shift), 6))
+        offset = math.ceil(min(distance * stretch, distance + max_shift) - 5e-7)
         return max(head + offset, earliest)
 
     def record_frame(
