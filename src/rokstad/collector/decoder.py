@@ -27,9 +27,6 @@ _MAX_BUDGETED_NODES = 1 << 14
 _MAX_SPARE_NODES = 1 << 20
 # A quick search is repeated once new neighbours are worth this much.
 _MIN_GAIN_BITS = 8.0
-# A thorough search decodes 1% of the blocks whose entropy exceeds their bits by this many, per
-# square root of the length. So those get a quick one.
-_MAX_DEFICIT_BITS = 2.0
 
 
 @shared_function
@@ -84,23 +81,18 @@ class Decoder(msgspec.Struct):
         Most blocks that resist a quick search become easy once the blocks that follow have told
         the factors at their end. A search `is_thorough` only if its failure would cost a grant.
         """
-        length = block.end - block.start
-        if reception.is_searched or is_thorough:
-            entropy = float(compute_entropies(prediction.side, prediction.table, math.nan).sum())
-            # A syndrome that its sensor has sized can be short because readings are missing.
-            if reception.is_truncated or not reception.coding.activity_weight:
-                is_thorough &= entropy < lanes.bit_count + _MAX_DEFICIT_BITS * math.sqrt(length)
-            if not is_thorough:
-                if entropy > reception.searched_entropy - _MIN_GAIN_BITS:
-                    return None
-                reception.searched_entropy = entropy
+        if reception.is_searched and not is_thorough:
+            entropy = compute_entropies(prediction.side, prediction.table, math.nan).sum()
+            if entropy > reception.searched_entropy - _MIN_GAIN_BITS:
+                return None
+            reception.searched_entropy = entropy
         # The margin that a search needs grows with the length, and falls with the node limit.
-        excess_length = max(length - SHORT_BLOCK_SYMBOLS, 0)
+        excess_length = max(block.end - block.start - SHORT_BLOCK_SYMBOLS, 0)
         if not reception.is_searched:
             spare_nodes = self.spare_nodes + tuning.DEEP_SEARCH_BUDGET * excess_length
             self.spare_nodes = min(spare_nodes, _MAX_SPARE_NODES)
         reception.is_searched = True
-        node_limit = get_node_limit(length, group.has_heavy_tails, is_thorough)
+        node_limit = get_node_limit(block.end - block.start, group.has_heavy_tails, is_thorough)
         deep_count = is_thorough * min(tuning.DEEP_SEARCH_NODES * excess_length, self.spare_nodes)
         search, result = Search(lanes, prediction, reception.seed, node_limit + deep_count), None
         max_tests = len(reception.rejected) + (tuning.THOROUGH_SEARCH_TESTS if is_thorough else 1)
