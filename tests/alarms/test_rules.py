@@ -197,9 +197,9 @@ def test_accepted_limit_rule_raises_each_of_its_limits(fields):
         harness = MonitorHarness([msgspec.convert({"type": "limit", "name": "r"} | fields, Rule)])
         harness.add_values(0, [float("inf"), float("-inf")])
         expected = {name for name, value in fields.items() if value is not None} - {"hysteresis"}
-        assert {alarm.trigger.condition for alarm in harness.get_open_alarms()} == expected | {
+        assert {each.trigger.condition for each in harness.get_open_alarms()} - {
             "invalid_value"
-        }
+        } == expected
 
 
 def test_new_sensor_rule_is_refused_behind_one_that_adds_only_the_dam():

@@ -27,7 +27,7 @@ HIGH = LimitRule(name="high", high=10, hysteresis=2)
         (21, {"high": "warning", "high_high": "critical"}),
         (1e300, {"high": "warning", "high_high": "critical"}),
         (-11, {"low": "warning"}),
-        (-math.inf, {"low": "warning", "low_low": "critical", "invalid_value": "warning"}),
+        (-math.inf, {"low": "warning", "low_low": "critical"}),
     ],
 )
 def test_single_reading_raises_each_limit_it_reaches(value, expected):

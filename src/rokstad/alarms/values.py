@@ -437,16 +437,17 @@ class ValueEvaluator:
     ) -> tuple[Trigger, Signal]:
         """An invalid value may be real, so it is as severe as the limits that it passes.
 
-        An infinite one is compared with the limits too, but gives no formula a value.
+        An infinite one is valid. It gives no formula a value, so it raises unless a limit does.
         """
-        is_invalid = get_validity(self._sensors[address]).find_invalid(values)
-        is_critical = not self._sensors[address].formulas and any(
-            limit.severity == "critical"
-            and classify_values(limit, start, values).is_raising[is_invalid].any()
-            for limit in self.limits.get(address, ())
-        )
+        sensor, is_critical, is_unnoticed = self._sensors[address], False, np.isinf(values)
+        is_invalid = get_validity(sensor).find_invalid(values)
+        for limit in self.limits.get(address, ()):
+            is_raising = classify_values(limit, start, values).is_raising
+            is_unnoticed &= ~is_raising
+            if limit.severity == "critical" and not sensor.formulas:
+                is_critical |= bool(is_raising[is_invalid].any())
         trigger = Trigger("invalid_value", "critical" if is_critical else "warning", BUILT_IN_RULE)
-        return trigger, Signal(start, values, is_invalid | np.isinf(values), ~np.isnan(values))
+        return trigger, Signal(start, values, is_invalid | is_unnoticed, ~np.isnan(values))
 
     def _apply_persistence(
         self, address: int, trigger: Trigger, signal: Signal, preceding: Run | None
