@@ -8,6 +8,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import sys
 import threading
 import time
 import tomllib
@@ -76,6 +77,8 @@ class Deployment:
 
     def start_process(self, name, *arguments, stdin=subprocess.DEVNULL, **variables):
         variables |= {"OPENBLAS_NUM_THREADS": "1", "DEFECT": self.defect}
+        if self.python != sys.executable:
+            variables["PYTHONPATH"] = ""
         if name.startswith(("east", "e-")):
             variables["BOOT_NUMBER"] = str(self.boot_number)
         with (self.root / "logs" / f"{name}.log").open("ab") as log:

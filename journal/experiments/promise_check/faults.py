@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .clients import SERIES
 from .deployment import EDGE, LINK_PROCESSES, MAX_AGE, log_step
-from .record import FIELD_SENSORS, REAL_SENSORS, parse_time
+from .record import DEVICE_RANGE, FIELD_SENSORS, REAL_SENSORS, SPIKE, Device, parse_time
 
 EAST_SENSORS = [name for name in REAL_SENSORS if name[0] == "e"]
 
@@ -394,6 +394,34 @@ class Faults:
         d.start_nodes(owner)
         d.kill_processes(name)
 
+    def clone_running_sensor(self):
+        """A sensor's process forks without a pause. One of the two must become a second device."""
+        d, original = self.d, self.d.get_device("w1b")
+        name, clone = d.get_process_name(original), Device(len(self.record.devices), "w1b")
+        d.provision_device(clone, d.get_link("w1b"))
+        path = d.device_files[clone.index][0]
+        (d.root / "clone").symlink_to(path)
+        os.mkfifo(path.with_suffix(".input"))
+        descriptor = os.open(path.with_suffix(".input"), os.O_RDWR | os.O_NONBLOCK)
+        d.inputs["clone"] = clone, descriptor
+        self.record.devices.append(clone)
+        cloned_at = time.time()
+        d.processes[name].send_signal(signal.SIGUSR2)
+        time.sleep(4 * MAX_AGE)
+        alarms = d.fetch_json("alarms?sensor=w1b")["alarms"]
+        if not any(each["condition"] == "duplicate_device" for each in alarms):
+            self.record.failures.append("a clone raised no duplicate_device")
+        rows = [row for row in self.record.stream["w1b"] if row[0] > cloned_at - 2 and row[2]]
+        seconds = [row[0] for row in rows if row[2] % SPIKE // DEVICE_RANGE == clone.index]
+        pid = d.processes[name].pid
+        if seconds:
+            log_step("  the series follows the clone from", seconds[0], "cloned at", cloned_at)
+            original.end = clone.start = seconds[0]
+            os.kill(pid, signal.SIGKILL)
+        else:
+            clone.start = clone.end = 0
+            os.kill(int(Path(f"/proc/{pid}/task/{pid}/children").read_text()), signal.SIGKILL)
+
     def cut_radio_with_failover(self):
         """Spikes of a radio outage arrive while the owner fails and the webhook refuses."""
         d, link = self.d, self.rng.choice(list(LINK_PROCESSES))
@@ -475,6 +503,7 @@ FAULT_NAMES = [
     "continue_on_last_site",
     "replace_node_with_damage",
     "include_copied_flash",
+    "clone_running_sensor",
     "cut_radio_with_failover",
     "move_inputs_together_in_backlog",
     "partition_zones_at_random",
