@@ -36,6 +36,17 @@ def test_sensor_stays_in_service_until_its_scheduled_retirement():
     assert ends == [(1000, True)] * 2
 
 
+def test_backlog_before_a_reading_beyond_the_retirement_keeps_the_alarm_cancelled():
+    harness = MonitorHarness([HIGH])
+    harness.add_values(0, [20] * 10)
+    harness.add_newest_reading(36, 20)
+    harness.retire_sensor(0, 32)
+    harness.monitor.check_timeouts(40, now=NOW)
+    harness.add_values(10, [20] * 10)
+    assert harness.get_events() == [("raised", "high"), ("cancelled", "high")]
+    assert list_periods(harness) == [(0, 32)]
+
+
 @pytest.mark.parametrize("second", [100, 1000], ids=["now", "scheduled"])
 def test_acknowledged_alarms_continue_across_a_replacement(second):
     harness = MonitorHarness([*DEFAULT_RULES, HIGH])

@@ -290,7 +290,9 @@ class AlarmTable:
             and previous.last_raise.second <= following.second
         ):
             alarm = replace(alarm, last_raise=added.last_raise)
-        if is_last and previous.cleared_at is not None and previous.cleared_at <= following.second:
+        # A raising reading can follow a cancellation, if it is beyond its installation's end.
+        has_ended = previous.cleared_at is not None and previous.cleared_at <= following.second
+        if is_last and has_ended and not (previous.is_cancelled and added.is_active):
             is_cancelled |= previous.is_cancelled and added.cleared_at == previous.cleared_at
             alarm = replace(alarm, cleared_at=added.cleared_at, is_cancelled=is_cancelled)
         # A closed alarm is no longer displayed, so its new peak would go unnoticed.
