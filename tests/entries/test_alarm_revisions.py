@@ -208,7 +208,8 @@ async def test_newest_readings_of_different_seconds_raise_and_the_backlog_correc
     node = await create_backlog()
     readings = [("L", 1000, 0), ("M", 1050, 1), ("L", 1100, 30), ("M", 1150, 2)]
     assert await add_newest_readings(node, *readings) == []
-    assert await add_newest_readings(node, ("L", 1200, 30)) == [("c", "high", "raised", 1150)]
+    events = await add_newest_readings(node, ("L", 1200, 30), ("M", 1250, 1))
+    assert events == [("c", "high", "raised", 1200)]
     await node.collect_values("p", 1, [0] * 1069 + [30] * 200 + [0] * 30)
     await node.collect_values("baro", 1, [1] * 1299)
     assert "raised" not in [event[2] for event in await node.evaluate_alarms()]
@@ -221,6 +222,23 @@ async def test_newest_readings_raise_while_one_backlog_is_far_ahead_of_the_other
     await node.evaluate_alarms()
     readings = [("LM"[index % 2], 90_000 + 50 * index, 30 * (1 - index % 2)) for index in range(8)]
     assert [event[2] for event in await add_newest_readings(node, *readings)] == ["raised"]
+
+
+async def test_crossing_of_one_input_raises_nothing_between_newest_readings_of_the_other():
+    node = await create_backlog()
+    await node.collect_values("p", 1, [0] * 1049)
+    await node.collect_values("p", 1060, [500] * 4)
+    assert await add_newest_readings(node, ("M", 1000, 0), ("M", 1150, 0)) == []
+    await node.collect_values("p", 1050, [0] * 10 + [500] * 4 + [0] * 200)
+    assert await add_newest_readings(node, ("M", 1250, 0)) == []
+
+
+async def test_input_that_has_been_shaken_is_not_taken_to_rest_between_newest_readings():
+    node = await create_backlog()
+    for link in "LM":
+        await node.write_records(link, [Envelope(0, 1, 950, -50, 50, 0, 949, True)])
+    readings = [("L", 1000, 30), ("M", 1050, 0), ("L", 1100, 30), ("M", 1150, 0), ("L", 1200, 0)]
+    assert await add_newest_readings(node, *readings) == []
 
 
 async def test_inputs_that_move_together_raise_nothing_in_a_backlog():
@@ -259,11 +277,13 @@ async def test_envelope_raises_with_the_stored_rows_of_a_current_input():
     assert (await node.evaluate_alarms())[0] == ("c", "high", "raised", 1)
 
 
-@pytest.mark.parametrize(("baro_maximum", "is_raised"), [(5, True), (60, False)])
-async def test_envelopes_raise_if_they_prove_a_crossing(baro_maximum, is_raised):
+@pytest.mark.parametrize(
+    ("baro_maximum", "end", "is_raised"), [(5, 410, True), (60, 410, False), (5, 390, False)]
+)
+async def test_envelopes_raise_if_they_prove_a_crossing(baro_maximum, end, is_raised):
     node = await create_backlog()
     await node.write_records("L", [Envelope(0, 1, 400, 0, 70, 0, 399, True)])
-    await node.write_records("M", [Envelope(0, 1, 410, 0, baro_maximum, 0, 409, True)])
+    await node.write_records("M", [Envelope(0, 1, end, 0, baro_maximum, 0, end - 1, True)])
     await node.evaluate_alarms()
     await add_newest_readings(node, ("L", 500, 0), ("M", 510, 0))
     assert bool(list_occurrences(node)) == is_raised

@@ -1,8 +1,8 @@
 """The rows of a formula that follow from its inputs' records after a gap. No I/O.
 
 In a backlog, the newest readings of several inputs are of different seconds. A row at such a second
-is *provisional*: each radio input is taken to lie between two consecutive newest readings, and the
-row raises or clears only what all those values would. It is revised when its readings arrive.
+is *provisional*: the other inputs are taken to stay within their recent readings and envelopes, and
+the row raises or clears only what all those values would. It is revised when its readings arrive.
 """
 
 import math
@@ -27,12 +27,15 @@ from rokstad.formulas.evaluation import evaluate_program
 from rokstad.formulas.register import Input, Piece
 from rokstad.formulas.rows import EMPTY_ROWS, NO_READING, Rows, compute_rows, convert_symbols
 from rokstad.protocol.inventory import SensorInfo, has_radio
+from rokstad.protocol.ranges import Range, add_range, find_gaps
 from rokstad.protocol.records import Block, Envelope, NewestReading
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from rokstad.protocol.value_batches import ValueRecord
 
-# The samples that are kept of each input, and the longest time between two that enclose a row.
-_SAMPLE_COUNT, _MAX_SPAN_SECONDS = 6, 900
+# The samples that are kept of each input, and for how long one shows how far the input moves.
+_SAMPLE_COUNT, _MAX_SPAN_SECONDS = 8, 900
+# Two newest readings enclose the seconds between them, unless an outage has separated them.
+_MAX_PAUSE_SECONDS = 300
 
 # A record of a computed sensor, and its error bounds.
 EarlyRecord = tuple[ValueRecord, FloatArray | None]
@@ -46,6 +49,8 @@ class _Sample(NamedTuple):
     second: int
     start: int
     values: list[float]
+    # A crossing is sent because it is extreme, so other inputs may have moved with it.
+    is_crossing: bool
 
 
 class _Enclosure(NamedTuple):
@@ -108,7 +113,8 @@ class EarlyRows:
         if not samples or second > samples[-1].second - is_envelope:
             values = _convert_symbols(gauge, record).values.tolist()[0 if is_envelope else -1 :]
             if not math.isnan(values[-1]):
-                samples.append(_Sample(second, record.start if is_envelope else second, values))
+                start = record.start if is_envelope else second
+                samples.append(_Sample(second, start, values, isinstance(record, Block)))
 
     def list_stored_inputs(self, series: Iterable[ComputedSeries]) -> list[ComputedSeries]:
         """Return the rows of the inputs that `compute_records` needs, if they are stored."""
@@ -141,7 +147,7 @@ class EarlyRows:
             inputs = [self._enclose_second(each, second, stored) for each in piece.inputs]
             is_exact = not any(math.isnan(each.value) for each in inputs)
             hulls = [[each.value] if is_exact else each.neighbours for each in inputs]
-            if not all(hulls):
+            if not all(hulls) or (sample.is_crossing and not is_exact):
                 continue
             self._ends[series] = second + 1
             value, bound, spread = _evaluate_hulls(piece, hulls)
@@ -158,7 +164,7 @@ class EarlyRows:
             yield NewestReading(address, second, symbol), bounds[:1]
             if sample.start < second:
                 envelope = Envelope(address, sample.start, second + 1, 0, 0, 0, second, False)
-                extremes = self._bound_extremes(piece, index, sample, hulls, stored)
+                extremes = self._bound_extremes(piece, index, sample, last[0], stored)
                 yield _create_envelope(envelope, np.array([*extremes, *last])), None
 
     def _list_pending(self, series: ComputedSeries) -> list[tuple[int, _Sample]]:
@@ -180,17 +186,22 @@ class EarlyRows:
         key, age = get_input_key(source.sensor), _get_age(source)
         if held := _list_samples(stored.get(key, EMPTY_ROWS), second - age, second + 1)[-1:]:
             return _Enclosure(held[0], held)
-        earlier = [each for each in self._samples[key] if each.second <= second]
-        if earlier and second - earlier[-1].second <= age:
-            value, pair = earlier[-1].values[-1], earlier[-2:]
+        samples = self._samples[key]
+        reports = [each for each in samples if not each.is_crossing]
+        earlier = [each for each in reports if each.second <= second]
+        if known := [each.values[-1] for each in samples if 0 <= second - each.second <= age]:
             if age:
-                return _Enclosure(value, [value])
+                return _Enclosure(known[-1], known[-1:])
+            value, pair = known[-1], earlier[-2:]
+            neighbours = [value, *(each.values[-1] for each in pair)]
         else:
-            value, pair = math.nan, earlier[-1:] + [*self._samples[key]][len(earlier) :][:1]
-        if len(pair) == 2 and pair[1].second - pair[0].second <= _MAX_SPAN_SECONDS:
-            return _Enclosure(value, [each.values[-1] for each in pair])
+            value, pair = math.nan, earlier[-1:] + reports[len(earlier) :][:1]
+            recent = (each for each in samples if second - each.second <= _MAX_SPAN_SECONDS)
+            neighbours = [value for each in recent for value in each.values]
+        if len(pair) == 2 and pair[1].second - pair[0].second <= _MAX_PAUSE_SECONDS + age:
+            return _Enclosure(value, neighbours)
         # An envelope encloses each of its seconds.
-        covering = (e.values for e in self._samples[key] if e.start < second <= e.second)
+        covering = (each.values for each in samples if each.start < second <= each.second)
         return _Enclosure(value, next(covering, []))
 
     def _bound_extremes(
@@ -198,26 +209,29 @@ class EarlyRows:
         piece: Piece,
         index: int,
         envelope: _Sample,
-        hulls: Sequence[list[float]],
+        last: float,
         stored: Mapping[InputKey, Rows],
     ) -> list[float]:
         """Return values that the formula has passed when its input `index` had its extremes."""
         start, end, ranges = envelope.start, envelope.second + 1, []
-        for source, hull in zip(piece.inputs, hulls, strict=True):
+        for source in piece.inputs:
             key, age = get_input_key(source.sensor), _get_age(source)
             rows = stored.get(key, EMPTY_ROWS)
             samples = [e for e in self._samples[key] if e.start < end and start - age <= e.second]
-            is_stored = not has_radio(source.sensor) or (rows.seconds[:1] <= start).any()
-            if not (is_stored or end - start <= age or any(e.start < e.second for e in samples)):
-                return []
+            known: list[Range] = []
+            if rows.seconds.size:
+                add_range(known, int(rows.seconds[0]), int(rows.seconds[-1]) + 1)
+            for sample in samples:
+                add_range(known, sample.start, sample.second + age + 1)
             values = [value for each in samples for value in each.values]
-            ranges.append([*hull, *values, *_list_samples(rows, start - age, end)])
+            ranges.append([*values, *_list_samples(rows, start - age, end)])
+            if not ranges[-1] or (has_radio(source.sensor) and find_gaps(known, start, end)):
+                return []
         results = [
             _evaluate_hulls(piece, [*ranges[:index], [extreme], *ranges[index + 1 :]])
             for extreme in envelope.values[:2]
         ]
         # Of the possible values, only the one nearest to the last row is certain to be passed.
-        last = _evaluate_hulls(piece, hulls)[0]
         return [np.clip(last, value - spread, value + spread) for value, _, spread in results]
 
 
