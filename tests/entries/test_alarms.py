@@ -125,6 +125,33 @@ async def test_overdue_entry_raises_a_reminder_until_the_next():
     assert await node.evaluate_alarms() == [("weekly", "no_data", "cleared", NOW - DAY)]
 
 
+@pytest.mark.parametrize("offset_years", [(100, -50, 0), (-50, 0), (100, 0), (-50,)])
+async def test_entries_raise_after_steps_of_the_clock(monkeypatch, offset_years):
+    node = await create_node("level", high=10)
+    await node.enter_rows(("level", NOW - 300, 1.0), ("level", NOW - 200, 5.0))
+    await node.evaluate_alarms()
+    for index, years in enumerate(offset_years):
+        rows = [("level", NOW - 290 + index, 1.0)]
+        if index == len(offset_years) - 1:
+            rows += [("level", NOW - 280, 50.0), ("level", NOW - 220, 50.0)]
+        await node.enter_rows(*rows)
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "time", lambda years=years: NOW + years * 365.0 * DAY)
+            node.begin_epoch()
+            await node.evaluate_alarms()
+    assert list_occurrences(node) == [("high", NOW - 280, NOW - 200, 1)]
+
+
+async def test_pending_run_is_not_revised_up_to_a_clock_that_is_far_ahead(monkeypatch):
+    node = await create_node("level", high=10, persistence_seconds=60)
+    await node.enter_rows(("level", NOW - 200, 50.0))
+    assert await node.evaluate_alarms() == []
+    await node.enter_rows(("level", NOW - 300, 1.0))
+    monkeypatch.setattr(time, "time", lambda: NOW + 36_500.0 * DAY)
+    node.begin_epoch()
+    assert await node.evaluate_alarms() == []
+
+
 async def test_weekly_entries_have_a_rate_of_change_and_a_persistence_time(monkeypatch):
     node = LiveNode(SENSORS)
     node.rules = (

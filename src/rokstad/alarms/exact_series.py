@@ -25,7 +25,7 @@ from rokstad.protocol.inventory import SensorInfo, has_radio
 from rokstad.protocol.ranges import Range, find_gaps
 from rokstad.protocol.records import Block, SymbolRecord
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND, format_time
-from rokstad.storage.coverage import DAY_SECONDS
+from rokstad.storage.coverage import DAY_SECONDS, clip_ranges
 
 # A sensor whose newest entry is older than this, and than three intervals, is no longer read.
 _DISUSED_SECONDS = 30 * DAY_SECONDS
@@ -81,15 +81,33 @@ def find_changed_seconds(
     if not (evaluated := progress.evaluated.get(address)):
         return []
     if is_entered:
-        # A run that has yet to persist is counted again from its first entry.
-        runs = chain.from_iterable(progress.runs.get(address, {}).values())
-        pending = (each.samples[0].second for each in runs if each.samples and not each.is_raised)
-        start = min_start = min([get_recent_start(sensor, now), *pending])
-    elif start == MAX_SECOND:
+        # No entry is in the future, so a later one shows that the clock is behind.
+        present = int(now) if start == MAX_SECOND else max(int(now), start)
+        start, end = _find_recent_period(state, sensor, triggers, present)
+        ranges = find_revised_ranges(state, address, triggers, start, start)
+        # A clock that was once ahead has counted the seconds up to its time as evaluated.
+        return clip_ranges(ranges, MIN_SECOND, end)
+    if start == MAX_SECOND:
         start = min_start = evaluated[-1][1] - sensor.interval_seconds
     else:
         min_start = evaluated[-1][1] - max(RECENT_SECONDS, sensor.interval_seconds)
     return find_revised_ranges(state, address, triggers, start, min_start)
+
+
+def _find_recent_period(
+    state: LinkAlarmState, sensor: SensorInfo, triggers: Triggers, present: int
+) -> Range:
+    """Return the seconds around `present`, from the start of a run that has yet to persist."""
+    start = get_recent_start(sensor, present)
+    persistences = (each.persistence_seconds for each in list_value_triggers(triggers))
+    min_start = present - _get_disuse_seconds(sensor) - max(persistences, default=0)
+    runs = chain.from_iterable(state.progress.runs.get(sensor.address, {}).values())
+    pending = (each.samples[0].second for each in runs if each.samples and not each.is_raised)
+    return min([start, *(each for each in pending if each >= min_start)]), 2 * present - start
+
+
+def _get_disuse_seconds(sensor: SensorInfo) -> int:
+    return max(_DISUSED_SECONDS, 3 * sensor.interval_seconds)
 
 
 def select_alarm_rows(run: ComputedRun, first_second: int = MIN_SECOND) -> Rows:
@@ -208,7 +226,7 @@ def check_overdue_entries(
             state.table.clear_alarm(address, "no_data", int(now), now=now, is_cancelled=True)
         elif now - newest <= timeout:
             state.table.clear_alarm(address, "no_data", newest, now=now)
-        elif is_active or now - newest < max(_DISUSED_SECONDS, 3 * interval) + trigger.limit:
+        elif is_active or now - newest < _get_disuse_seconds(sensor) + trigger.limit:
             message = f"An entry is overdue since {format_time(newest + interval)}"
             state.table.raise_most_severe(
                 address, [trigger], [trigger], newest + 1, now=now, message=message
