@@ -165,7 +165,6 @@ class Neighbourhood:
 
     def __init__(self, links: Mapping[str, Sequence[SensorInfo]], max_age: int) -> None:
         self._block_length = length = get_block_length(max_age)
-        self.open_seconds = get_open_seconds(length)
         # By link and address: the number of the sensor's group, and its index there.
         self.members: dict[str, dict[int, tuple[int, int]]] = {link: {} for link in links}
         self._unprocessed: list[tuple[str, Block]] = []

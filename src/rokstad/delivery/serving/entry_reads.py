@@ -1,67 +1,30 @@
-"""What the entries of a link add to its owner's answers, and reads of them from any node."""
+"""What the entries of a link add to its owner's answers."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 
-import msgspec
-import numpy as np
-
-from rokstad.context.node_context import NodeContext
 from rokstad.delivery.entry_pages import find_invalid_entries
 from rokstad.delivery.extremes import ExtremesReport
 from rokstad.delivery.messages import LatestReport, SensorReport
 from rokstad.delivery.overview import compute_delay
-from rokstad.delivery.serving import calls
-from rokstad.delivery.serving.owned import ServedLink, ServedLinks
+from rokstad.delivery.serving.owned import ServedLink
 from rokstad.delivery.serving.workers import WorkerPool
-from rokstad.delivery.sparse_rows import SparseRows, decode_rows, encode_rows
-from rokstad.net.calls import Call
 from rokstad.protocol.inventory import SensorInfo
 from rokstad.protocol.ranges import Range
 from rokstad.protocol.seconds import MAX_SECOND, MIN_SECOND
 from rokstad.series.entry_index import Piece
 from rokstad.series.entry_reader import EntryReader
 from rokstad.steps import Steps
-from rokstad.storage.entry_parts import Entries, concatenate_entries
 
 # An installation, and the seconds that its entries can supply.
 _EntryRange = tuple[SensorInfo, int, int]
 
 
-class _FetchRequest(msgspec.Struct, array_like=True):
-    link: str
-    sensor_ids: Sequence[str]
-    start: int
-    end: int
-    includes_previous: bool
-
-
-_FETCH = Call("delivery/1/entries", _FetchRequest, bytes, is_bulk=True)
-
-
-async def fetch_entries(
-    context: NodeContext,
-    link: str,
-    sensor_ids: Sequence[str],
-    start: int,
-    end: int,
-    *,
-    includes_previous: bool = False,
-) -> dict[str, Entries]:
-    """Return the entries within `[start, end)`, and optionally each sensor's last earlier one."""
-    request = _FetchRequest(link, sensor_ids, start, end, includes_previous)
-    rows = decode_rows(await calls.call_owner(context, link, _FETCH, request))
-    edges = np.cumsum(rows.row_counts)[:-1]
-    spans = map(Entries, np.split(rows.seconds, edges), np.split(rows.values, edges))
-    return dict(zip(sensor_ids, spans, strict=False))
-
-
 class EntryAnswers:
     """Completes the answers about radio readings. A link without a commit costs nothing."""
 
-    def __init__(self, context: NodeContext, served: ServedLinks, workers: WorkerPool) -> None:
-        self._served, self._workers = served, workers
-        _FETCH.register_handler(context.transport, self._answer_fetch)
+    def __init__(self, workers: WorkerPool) -> None:
+        self._workers = workers
 
     async def list_pieces(
         self, served: ServedLink, addresses: Iterable[int], period: Range, revision: int
@@ -146,24 +109,6 @@ class EntryAnswers:
                 yield
 
         await self._workers.run_steps(add_extremes(), lambda: None)
-
-    async def _answer_fetch(self, request: _FetchRequest) -> bytes:
-        served = await self._served.confirm_link(request.link)
-        reader = await served.entries.create_reader()
-
-        def read_sensor(sensor_id: str) -> Entries:
-            previous = request.includes_previous and reader.find_entry(
-                sensor_id, MIN_SECOND, request.start, is_last=True
-            )
-            start = previous[0] if previous else request.start
-            return reader.read_entries(sensor_id, start, request.end)
-
-        def read_sensors() -> bytes:
-            spans = list(map(read_sensor, request.sensor_ids))
-            seconds, values = concatenate_entries(spans)
-            return encode_rows(SparseRows([each.seconds.size for each in spans], seconds, values))
-
-        return await self._workers.run_function(read_sensors)
 
 
 def _list_entry_ranges(

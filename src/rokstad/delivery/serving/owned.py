@@ -188,7 +188,6 @@ class ServedLinks:
         self, context: NodeContext, data_plane: DataPlaneService, workers: WorkerPool
     ) -> None:
         self._context, self._workers = context, workers
-        self._entry_listeners: list[Callable[[str], None]] = []
         # Commits the result of `list_moved_boundaries`. The write path of entries sets it.
         self.commit_boundaries: Callable[[ServedLink], Awaitable[None]]
         self._data_plane = data_plane
@@ -234,17 +233,11 @@ class ServedLinks:
         if served.are_boundaries_stale and is_idle and served.may_have_overlaps:
             served.boundary_check = asyncio.create_task(check_boundaries())
 
-    def add_entry_listener(self, listener: Callable[[str], None]) -> None:
-        """Call `listener`, which must not block, with each link that has new commits of entries."""
-        self._entry_listeners.append(listener)
-
     def publish_entries(self, served: ServedLink) -> None:
         """Announce the commits that have become durable."""
         if served.entries.scan_pages():
             served.are_boundaries_stale = True
             self._announce_change(served.owned.link, is_urgent=True)
-            for listener in self._entry_listeners:
-                listener(served.owned.link)
 
     def sample_links(self) -> None:
         """Update each link's clock, and whether a majority of its replicas answered recently."""

@@ -89,7 +89,7 @@ class DeliveryService:
         read_handlers = ReadHandlers(context, self.served, self.stream_workers, scheduler)
         PollHandler(context, self.served, self.stream_workers)
         register_report_handler(context, self.served)
-        entries = EntryAnswers(context, self.served, self.query_workers)
+        entries = EntryAnswers(self.query_workers)
         gather_handlers = GatherHandlers(
             context, data_plane, self.served, self.stream_workers, entries
         )
