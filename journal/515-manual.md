@@ -31,7 +31,7 @@ replaced node and a rotation of the authorities. The draft was wrong or silent o
 - The rehearsal of a restore ends with an error about the radio key, although it has succeeded.
 - `abandon-backlog` is refused while an edge may hold the backlog.
 - `entry withdraw` of a corrected value leaves no value. Only `loads withdraw` restores the former one.
-- `duplicate_device` outlasts the inclusion of its device by some minutes.
+- `duplicate_device` outlasted the inclusion of its device by nine minutes, which `8469c100` fixed.
 - Generated scenarios begin in 2027, so the examples' periods were empty.
 
 Not run: the steps with systemd and `rsync`, email, and Grafana, of which no package was available. The Grafana
