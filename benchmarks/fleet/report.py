@@ -38,7 +38,9 @@ def merge_ages(
     return ages
 
 
-def read_traffic(path: Path, workload: Workload, start_second: int) -> dict[str, np.ndarray]:
+def read_traffic(
+    path: Path, workload: Workload, start_second: int, overhead_bytes: int = 0
+) -> dict[str, np.ndarray]:
     """Return each link's bytes as [uplink and downlink, seconds], from a packets.parquet."""
     traffic = np.zeros((len(workload.links), 2, workload.duration + 1), np.int64)
     for batch in pq.ParquetFile(path).iter_batches():
@@ -47,7 +49,7 @@ def read_traffic(path: Path, workload: Workload, start_second: int) -> dict[str,
         seconds = convert_to_seconds(batch["timestamp"]) - start_second
         # The last column takes the packets after the last sample, which no period includes.
         key = links, directions, np.minimum(seconds, workload.duration)
-        np.add.at(traffic, key, pc.binary_length(batch["payload"]).to_numpy())
+        np.add.at(traffic, key, pc.binary_length(batch["payload"]).to_numpy() + overhead_bytes)
     return dict(zip(workload.links, traffic[:, :, :-1], strict=True))
 
 

@@ -221,6 +221,7 @@ def run_part(
             # An accelerated part has no ages, and its time counts from its first delivery.
             start_second=int(results[0].progress[1][0]) if is_saturating else start_second,
             is_saturating=is_saturating,
+            bytes_per_second=workload.bytes_per_second,
             progress=results[0].progress,
             events=[events.get(link, "") for link in workload.links],
             sensor_counts=list(map(len, workload.links.values())),
@@ -235,7 +236,10 @@ def run_part(
         is_acknowledged = deployment.finish_field(field)
         if not is_saturating:
             packets_path = directory / "field" / "packets.parquet"
-            traffic = report.read_traffic(packets_path, workload, start_second)
+            radio = load_scenario(workload.directory / "scenario.toml").radio
+            traffic = report.read_traffic(
+                packets_path, workload, start_second, radio.packet_overhead_bytes
+            )
             np.save(output / "traffic.npy", [each.sum(axis=0) for each in traffic.values()])
         stored_counts = consumers.check_stored_readings(deployment, start_second)
         report.print_figures("stored", stored_counts)

@@ -28,7 +28,7 @@ def format_quantiles(values, scale: float = 1, levels=(0.5, 0.9, 1)) -> str:
 
 def summarize_ages(parts: list[dict], start: int, end: int) -> dict[str, str]:
     """`start` and `end` are Unix times, and select readings by their sample time."""
-    ages, is_late, durations, totals = defaultdict(list), [], [], Counter()
+    ages, is_late, durations, shares, totals = defaultdict(list), [], [], [], Counter()
     for part in parts:
         period = slice(*(max(each - part["start_second"], 0) for each in (start, end)))
         late_counts = part["late_counts"][:, period]
@@ -37,12 +37,14 @@ def summarize_ages(parts: list[dict], start: int, end: int) -> dict[str, str]:
         for event, age in zip(part["events"], part["ages"][:, period].max(axis=1), strict=True):
             ages[event and f"{event} "].append(float(age))
         if "traffic" in part:
+            shares += (part["traffic"][:, period].mean(axis=1) / part["bytes_per_second"]).tolist()
             totals["bits"] += 8 * part["traffic"][:, period].sum()
             totals["readings"] += part["sensor_counts"].sum() * late_counts.shape[1]
         is_late += (late_counts.mean(axis=1) > _LATE_SHARE * part["sensor_counts"]).tolist()
         durations += [duration for time, duration in part["queries"] if start <= time < end]
     return {
         "Bits per reading": f"{totals['bits'] / max(totals['readings'], 1):.2f}",
+        "A link's radio transmits, %": format_quantiles(shares, 100),
         **{f"Largest age of a {key}link, s": format_quantiles(ages[key]) for key in sorted(ages)},
         f"Links whose p99 age exceeds {MAX_AGE} s": f"{sum(is_late)} of {len(is_late)}",
         "Query: median, p99, largest, ms": format_quantiles(durations, 1000, (0.5, 0.99, 1)),
