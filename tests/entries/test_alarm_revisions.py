@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from rokstad.alarms.exact_series import fill_block
 from rokstad.alarms.rules import LimitRule, RateOfChangeRule
 from rokstad.configuration.model import Incarnation
 from rokstad.delivery.messages import GatherRequest
@@ -119,6 +120,24 @@ async def test_alarm_equals_one_pass_after_random_entries_corrections_and_withdr
     await node.enter_rows(("level", SECONDS[0] - 1, 1.0))
     await node.evaluate_alarms()
     assert list_occurrences(node) == ([expected] if runs else [])
+
+
+async def test_revision_of_yearly_entries_builds_no_block_of_their_gaps(monkeypatch):
+    def fill_short_block(address, rows, start, end):
+        assert end - start <= DAY
+        return fill_block(address, rows, start, end)
+
+    monkeypatch.setattr("rokstad.node.alarms.series_feed.fill_block", fill_short_block)
+    node, seconds = await create_node("level", high=10), [NOW - 300 * DAY, NOW - 100 * DAY]
+    edit_sensor(node, "level", interval_seconds=366 * DAY)
+    await node.enter_rows(*(("level", second, 1.0) for second in (*seconds, NOW - DAY)))
+    assert await node.evaluate_alarms() == []
+    for second in seconds:
+        await node.enter_rows(("level", second, 50.0), is_correction=True)
+        await node.evaluate_alarms()
+    assert list_occurrences(node) == [("high", seconds[0], NOW - DAY, 1)]
+    await node.writer.withdraw_entries("level", seconds[0], seconds[1] + 1, AUTHOR)
+    assert [event[2] for event in await node.evaluate_alarms()] == ["cancelled"]
 
 
 async def test_wider_valid_range_raises_for_earlier_readings_and_cancels_their_alarm():

@@ -10,7 +10,7 @@ from itertools import chain, pairwise
 import numpy as np
 
 from rokstad.alarms.revisions import RECENT_SECONDS, find_revised_ranges
-from rokstad.alarms.rules import DEFAULT_RULES
+from rokstad.alarms.rules import DEFAULT_RULES, MAX_WINDOW_SECONDS
 from rokstad.alarms.state import LinkAlarmState
 from rokstad.alarms.triggers import FORMULA_ERROR, LinkTriggers, Triggers, list_value_triggers
 from rokstad.arrays import FloatArray, IntArray
@@ -144,6 +144,15 @@ def convert_to_blocks(address: int, rows: Rows) -> BoundedRecords:
         fill_block(address, rows, int(seconds[first]), int(seconds[last - 1]) + 1)
         for first, last in pairwise(edges)
     )
+
+
+def find_long_gaps(run: ComputedRun) -> list[Range]:
+    """Return the gaps of over a day within `run`, if each of its rows persists by itself."""
+    if run.series.sensor.interval_seconds <= MAX_WINDOW_SECONDS:
+        return []
+    seconds = np.concatenate([[run.start], run.rows.seconds, [run.end - 1]])
+    indices = (np.diff(seconds) > DAY_SECONDS).nonzero()[0]
+    return [(int(seconds[index]) + 1, int(seconds[index + 1])) for index in indices]
 
 
 def fill_block(address: int, rows: Rows, start: int, end: int) -> tuple[Block, FloatArray | None]:

@@ -339,16 +339,27 @@ class ValueEvaluator:
         ranges: Sequence[Range],
         history: BlockHistory,
         bounds: Mapping[SymbolRecord, FloatArray | None] | None = None,
+        gaps: Sequence[Range] = (),
         *,
         now: float,
     ) -> None:
-        """Evaluate again those of the evaluated `ranges` that `history` has. See `revisions`."""
-        if not (ranges := intersect_ranges(history.ranges[address], ranges)):
+        """Evaluate again those of the evaluated `ranges` that `history` has. See `revisions`.
+
+        `history` omits the `gaps`, which have no reading.
+        """
+        add_ranges(known := history.ranges[address].copy(), gaps)
+        if not (ranges := intersect_ranges(known, ranges)):
             return
+        # Each range keeps its first and its last second.
+        gaps = intersect_ranges(gaps, [(e[0] + 1, e[1] - 1) for e in ranges if e[1] - e[0] > 2])
+        ranges = subtract_ranges(ranges, gaps)
         parts = [(start, history.get_raw_values(address, start, end)) for start, end in ranges]
         triggers, signals = zip(*(self._classify_validity(address, *e) for e in parts), strict=True)
-        self._revise_signals(address, select_most_severe(triggers), signals, now)
-        (start, end), (indices,) = ranges[-1], signals[-1].is_decisive.nonzero()
+        self._revise_signals(address, select_most_severe(triggers), signals, gaps, now)
+        end, gap_ends, index = ranges[-1][1], {each[1] for each in gaps}, len(signals) - 1
+        while index and ranges[index][0] in gap_ends and not signals[index].is_decisive.any():
+            index -= 1
+        start, (indices,) = ranges[index][0], signals[index].is_decisive.nonzero()
         if end == self._progress.evaluated[address][-1][1]:
             since = self._progress.silent_since.pop(address, end)
             value_end = start + int(indices[-1]) + 1 if indices.size else min(since, start)
@@ -361,17 +372,22 @@ class ValueEvaluator:
             columns.append((start, valid_values, errors if errors is None else np.fmax(errors, 0)))
         for trigger in self.limits.get(address, ()):
             limit_signals = [self._classify_values(address, trigger, *each) for each in columns]
-            self._revise_signals(address, trigger, limit_signals, now)
+            self._revise_signals(address, trigger, limit_signals, gaps, now)
         if rate := self.rate_triggers.get(address):
             changes = [
                 (start, history.compute_changes(address, start, end, rate.window_seconds))
                 for start, end in intersect_ranges(self._progress.compared[address].ranges, ranges)
             ]
             if rate_signals := [self._classify_values(address, rate, *each) for each in changes]:
-                self._revise_signals(address, rate, rate_signals, now)
+                self._revise_signals(address, rate, rate_signals, gaps, now)
 
     def _revise_signals(
-        self, address: int, trigger: Trigger, signals: Sequence[Signal], now: float
+        self,
+        address: int,
+        trigger: Trigger,
+        signals: Sequence[Signal],
+        gaps: Sequence[Range],
+        now: float,
     ) -> None:
         """Replace what the seconds of `signals`, which are in order, have caused for `trigger`."""
         condition, excursions, revised = trigger.condition, list[Excursion](), list[Range]()
@@ -380,6 +396,9 @@ class ValueEvaluator:
         boundaries = by_condition.pop(condition, None) or RangeBoundaries()
         alarm = self._table.find_active_alarm(address, condition)
         saved = self._progress.runs.get(self._series[address][-1].address, {}).get(condition, [])
+        if gaps:
+            saved.clear()  # No reading of such a sensor needs another one to persist.
+        gap_starts, boundary = {end: start for start, end in gaps}, None
         for signal in signals:
             start, end = signal.start, signal.start + signal.values.size
             # One reading cannot show the persistence time that has raised an alarm.
@@ -394,8 +413,13 @@ class ValueEvaluator:
                 peak = trigger.select_peak(last.peak, added[0].peak)
                 added[0] = Excursion(last.first, peak, added[0].end)
             excursions += added
+            earlier, boundary = boundary, find_boundary(signal)
+            if revised and gap_starts.get(start) == revised[-1][1]:
+                start = revised[-1][0]
+                if earlier:
+                    boundary = Boundary(earlier.first, (boundary or earlier).is_raised_at_end)
             add_range(revised, start, end)
-            boundaries.revise_range(evaluated, start, end, find_boundary(signal))
+            boundaries.revise_range(evaluated, start, end, boundary)
         following = boundaries.find_boundary(each for each in evaluated if each[0] >= end)
         if following and excursions and excursions[-1].end is None:
             excursions[-1] = replace(excursions[-1], end=following.first.second)

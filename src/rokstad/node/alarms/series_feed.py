@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing
 
-from rokstad.alarms.exact_series import BoundedBlocks, fill_block, select_alarm_rows
+from rokstad.alarms.exact_series import BoundedBlocks, fill_block, find_long_gaps, select_alarm_rows
 from rokstad.context.node_context import NodeContext
 from rokstad.delivery.computed_stream import ComputedRun, ComputedSeries, ComputedStream
 from rokstad.delivery.messages import LinkDelta, LinkPoll, PollRequest
@@ -14,7 +14,7 @@ from rokstad.delivery.serving.polling import MAX_POLL_ROWS, OwnerPoller
 from rokstad.errors import UnavailableError
 from rokstad.node.reading_feed import ReadingFeed
 from rokstad.protocol.inventory import SensorInfo
-from rokstad.protocol.ranges import Range
+from rokstad.protocol.ranges import Range, find_gaps
 from rokstad.protocol.records import Block
 from rokstad.protocol.value_batches import ValueRecord
 from rokstad.series.register import get_revision
@@ -101,14 +101,23 @@ class SeriesFeed(ReadingFeed):
         """Return `ranges`, up to any undecoded input. A second without a row has no sample."""
         return list(await self.read_bounded_blocks(ranges))
 
-    async def read_bounded_blocks(self, ranges: Iterable[SensorRange]) -> BoundedBlocks:
-        """Like `read_blocks`, with their error bounds."""
+    async def read_bounded_blocks(
+        self, ranges: Iterable[SensorRange], gaps: Mapping[int, list[Range]] | None = None
+    ) -> BoundedBlocks:
+        """Like `read_blocks`, with their error bounds.
+
+        The blocks of each address in `gaps` omit `find_long_gaps`, which are added to its list.
+        """
         sensors = self._context.configuration.links[self._owned.link]
         series = (ComputedSeries(sensors[address], start, end) for address, start, end in ranges)
-        return dict(
-            fill_block(run.series.sensor.address, select_alarm_rows(run), run.start, run.end)
-            for run in await self.read_runs(series)
-        )
+        blocks = BoundedBlocks()
+        for run in await self.read_runs(series):
+            address, rows, omitted = run.series.sensor.address, select_alarm_rows(run), []
+            if gaps and address in gaps:
+                gaps[address].extend(omitted := find_long_gaps(run))
+            parts = find_gaps(omitted, run.start, run.end)
+            blocks.update(fill_block(address, rows, *each) for each in parts)
+        return blocks
 
     async def read_runs(
         self,

@@ -175,8 +175,10 @@ class SeriesWorker(LinkWorker):
             )
             inputs += (own_inputs := values.list_revision_inputs(address, revised[address]))
             second_count += sum(end - start + _SERIES_SECONDS for _, start, end in own_inputs)
+        # A rate of change would search a whole interval for the pair of each part.
+        gaps = {each: list[Range]() for each in revised.keys() - values.rate_triggers.keys()}
         try:
-            blocks = await self.feed.read_bounded_blocks(inputs) if inputs else {}
+            blocks = await self.feed.read_bounded_blocks(inputs, gaps) if inputs else {}
         except UnavailableError:
             # An input without an owner must neither cancel an alarm nor delay those of others.
             self._changed_starts |= {each: self._changed_starts.pop(each) for each in revised}
@@ -184,7 +186,8 @@ class SeriesWorker(LinkWorker):
         history, bounds = BlockHistory(blocks, sensors), BoundedRecords(blocks.items())
         with self._merger.omit_repeats():
             for address, ranges in revised.items():
-                values.revise_readings(address, ranges, history, bounds, now=time.time())
+                own_gaps = sorted(gaps.get(address, ()))
+                values.revise_readings(address, ranges, history, bounds, own_gaps, now=time.time())
                 del self._changed_starts[address]
         revisions = follower.entry_revisions, self._register_revision
         if self._changed_starts:
