@@ -21,6 +21,8 @@ In the second pair, tests ran on the same cores, both clusters had a query of 7 
 
 **These pairs do not show the screen's gain.** They differ by more than it can be worth, and my profile after the change was empty. At this size the 24 query consumers also weigh five times as much in the baseline, so only the full fleet can decide the target.
 
+`journal/experiments/screen_cost.py` measures it alone, in one process and with the polls, on random walks. Over seeds 1 to 8, alternating, a formula's block took 86 to 117 µs without the screen and 70 to 117 µs with it, with the same number of events. The medians are 98 and 75 µs, or **24% less**, and two seeds were worse, by 2% and 18%. I had expected over 80% from the profile, and did not profile what remains.
+
 ## The query of 2,500 formulas with three inputs
 It is unchanged, at 16 s for a day, or 74 ns per row. Decoding the replies, evaluating and aggregating take 26 ns per row in one thread. Evaluating each span by itself took 21 ns, but 40 to 47 ns with three threads, against 35 to 40. So the GIL is the limit. One Numba kernel from symbols to aggregates would lift it, but would be a second evaluator of formulas. Evaluating on the inputs' replicas needs a new request.
 
