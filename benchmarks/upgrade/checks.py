@@ -82,7 +82,8 @@ class Checker:
         rows, samples = read_rows(site), workload.list_samples(site.directory / "old/devices")
         values = {(row[0], row[1]): row[2] for row in rows if row[3] == "ok"}
         lost = {(row[0], row[1]) for row in rows if row[3] in ("lost", "undecoded")}
-        lost_ids = {key[0] for key in lost if key in samples or not may_be_copy}
+        interrupted = workload.list_interrupted_samples(site.directory / "old/devices")
+        lost_ids = {key[0] for key in lost - interrupted if key in samples or not may_be_copy}
         self.check_equal("only the abandoned device has gaps", lost_ids, {"destroyed"})
         self.check_equal("no sample is missing", sorted(samples.keys() - values.keys() - lost), [])
         addresses = {sensor_id: address for address, sensor_id in enumerate(workload.DEVICE_IDS)}

@@ -3,11 +3,13 @@
 import json
 import sqlite3
 import tempfile
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import numpy as np
 
+from rokstad.codec.quantizer import OVERWRITTEN
 from rokstad.devices.file_flash import FileDevice
 from rokstad.formats.scenario import ScenarioSettings, write_scenario
 from rokstad.protocol.inventory import SensorInfo, assign_addresses
@@ -100,14 +102,30 @@ def list_samples(flash_directory: Path) -> dict[tuple[str, int], float]:
     return samples
 
 
+def list_interrupted_samples(flash_directory: Path) -> set[tuple[str, int]]:
+    """Return each last sample that an old sensor was writing when it was terminated."""
+    keys = set()
+    for address, path in enumerate(sorted(flash_directory.glob("*.flash"))):
+        with _mount_copy(path) as flash:
+            end = flash and flash.bounds.next_second
+            if flash and flash.read_block(end - 1, end).item() == OVERWRITTEN:
+                keys.add((DEVICE_IDS[address], end - 1))
+    return keys
+
+
+@contextmanager
+def _mount_copy(path: Path) -> Iterator[Flash | None]:
+    """Yield None for an SQLite file. A mount opens a stream, so it gets a copy."""
+    with tempfile.TemporaryFile() as copy:
+        copy.write(content := path.read_bytes())
+        copy.flush()
+        yield None if content.startswith(b"SQLite") else Flash(FileDevice(copy), 0)
+
+
 def read_old_bounds(path: Path) -> list[int]:
     """Return the range of seconds in an old flash file, without the migration's code."""
-    with path.open("r+b") as file:
-        if not file.read(16).startswith(b"SQLite"):
-            # A mount opens a stream, so it gets a copy.
-            with tempfile.TemporaryFile() as copy:
-                copy.write(path.read_bytes())
-                copy.flush()
-                return list(Flash(FileDevice(copy), 0).bounds)
+    with _mount_copy(path) as flash:
+        if flash:
+            return list(flash.bounds)
     with closing(sqlite3.connect(path)) as connection:
         return json.loads(connection.execute("SELECT json FROM state").fetchone()[0])["bounds"]
