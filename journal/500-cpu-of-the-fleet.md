@@ -46,6 +46,20 @@ The ratio was 1.5 in earlier runs with another seed. These changes show no gain 
 
 **Disk writes** were 58 bytes per reading in the scaled copy, against 206 for `5d861fb`. The full fleet at `cc7f1d89` wrote **85 to 95** on a loaded machine (target: 60).
 That is not explained. A transaction costs about 30 KB, and a starved node may spread its writes over more of them.
+Both full fleets, started side by side on an idle machine, reached the experiment's own timeout of 770 s before their reports, so they gave no figure.
+
+**The earthquake fleet**, scaled to 10,002 sensors on 5 nodes without `--fsk`: `--seconds 780 --earthquake 460 --seed 5021`. Once, side by side on four busy cores, in seconds 420 to 780:
+
+| | `5d861fb` | `9d0b50a8` |
+|---|---|---|
+| Cores (target: half) | 1.20 | **0.86** |
+| µs per reading in nodes, workers, etcd | 54, 55, 11 | 32, 48, 6 |
+| Bytes written per reading | 519 | **409** |
+| Query p99, ms | 222 | **380** |
+| Deliveries missing from the streams, of 25.5 million | 72,778 | **197,422** |
+
+Both stored all 7.8 million readings correctly. The streams' readings are probably missing because the consumers stop before the shaken links' backlog has arrived. That was not verified,
+nor why more are missing now. Both runs fail the benchmark's check for that reason.
 
 ## 1,000 streams
 On four cores, the first run collapsed. The consumers' 40 processes started at once, and each node had a quarter of a core. The listen queue of 2,048 connections
@@ -53,6 +67,9 @@ then held more than the clients' 3 s, so every TLS handshake, at 2.3 ms, was wit
 and no stream was served in two minutes. **With a queue of 64 they took 3 of 69** at the same time of the run, and all 38.8 million readings were right. A longer timeout in the
 client would have delayed every failover. No test covers this, since it needs starved nodes.
 Queries then took 19 ms at the median and **451 ms at p99** (target: 250), on the same four cores.
+
+On eight cores of their own, beside two full fleets (`99525944`, seed 50041, once), all 69.2 million deliveries were right, and none was missing. Queries took 13 ms at the median and 234 ms at p99
+in seconds 180 to 300, and **375 ms** at p99 before that. The five nodes took 0.99 cores, and wrote 59 bytes per reading.
 
 ## What was tried and not kept
 **A quick search instead of a thorough one** where a block's entropy exceeds its bits by twice the square root of its length (`ac393a41`, reverted). In an earthquake, it saved
