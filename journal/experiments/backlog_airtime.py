@@ -7,6 +7,7 @@ NAME is a constant of `collector/tuning.py`. Times are taken at the collector.
 
 import argparse
 import json
+import re
 import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -131,6 +132,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--field", choices=generate_events.FIELDS, default="operating")
     parser.add_argument("--outage-seconds", type=int, default=3600)
+    parser.add_argument("--loss", type=float)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("settings", nargs="*", metavar="NAME=VALUE")
     options = parser.parse_args()
@@ -141,7 +143,10 @@ def main():
         generate_events.write_event_scenario(
             "radio-outage", directory, options.field, options.outage_seconds, options.seed, 300
         )
-        measure_airtime(load_scenario(directory / "scenario.toml"), options.outage_seconds)
+        path = directory / "scenario.toml"
+        if options.loss is not None:
+            path.write_text(re.sub(r"(?m)^loss = .*", f"loss = {options.loss}", path.read_text()))
+        measure_airtime(load_scenario(path), options.outage_seconds)
 
 
 if __name__ == "__main__":
