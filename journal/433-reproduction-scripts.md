@@ -10,7 +10,7 @@ At `841555a1`, 67 passed unchanged. The other ten:
 | `reassigned_flash_hides_readings` | Its second flash is a second device. | Passes after `instrument include --branch` |
 | `successor_earlier_start` | It waits for a series report and a takeover, which are gone. | `collector/test_devices.py` checks that both devices' acknowledged samples are stored. |
 | `shared_link_rule` | **A regression.** A dead link's alarm escalated only at the next periodic check, up to 30 s late. | Fixed, and passes unchanged |
-| `misread_files --case plan-period` | **A regression.** `plan` finds a p99 age of 61 s for a link of one sensor, and refuses. | Open. On the six links that `5d861fb` plans, p99 is 60 s instead of 58 or 59, and a reading has 6.1 bits instead of 4.9, of which 0.8 are envelopes. |
+| `misread_files --case plan-period` | **A regression.** `plan` finds a p99 age of 61 s for a link of one sensor, and refuses. | Fixed in [375](375-tails-bursts-and-final-radio-figures.md): probes for shaking made the blocks late. |
 
 `gateway_after_restore` and `restore_to_joining_node` were run with `--keep-token` only.
 

@@ -70,6 +70,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 372: [Envelopes, and detecting the end of shaking](372-envelopes.md)
 - 373: [Cold starts, loss, weak sensors and the earthquake's recovery](373-scheduler-regressions.md)
 - 374: [Rounds in phase with the grid, deeper searches, and the earthquake](374-rounds-in-phase.md)
+- 375: [The tail of the ages, bursts, and the radio's figures for release 0.3.0](375-tails-bursts-and-final-radio-figures.md)
 
 ## Devices, identity and time
 
