@@ -159,6 +159,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 152: [The periodic report](152-periodic-report.md)
 - 231: [Blank pages, and dialogs during a failover](231-dashboard-failover.md)
 - 390: [Tiers above five minutes](390-rollup-tiers.md)
+- 510: [Each feature through each interface](510-features-through-each-interface.md)
 - 391: [Large queries beside small ones](391-large-queries.md)
 - 392: [Stored envelopes, and `/extremes`](392-extremes.md)
 
