@@ -21,7 +21,7 @@ def test_link_is_catching_up_until_the_backlog_of_an_outage_has_arrived():
         view = LinkView(LINK, ["dam"], SENSOR_COUNT, "node", ["node"])
         view.time, view.health = convert_to_datetime(status.second), _build_link_health(status)
         is_missing = run.ages[:second] < 0
-        view.age = second - int(is_missing.any(axis=1).argmax())
+        view.age = int((~is_missing)[::-1].argmax(axis=0).max()) + 1
         states[second] = _classify_link(view, SENSOR_COUNT, MAX_AGE)
         if states[second] == "normal":
             assert not is_missing[: -2 * MAX_AGE].any()

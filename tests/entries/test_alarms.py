@@ -201,7 +201,9 @@ async def test_rows_of_a_formula_raise_when_their_last_input_is_entered(is_failo
     if is_failover:
         node.begin_epoch()
     await node.enter_rows(*zip(["level"] * 3, seconds, [10.0, 95.0, 10.0], strict=True))
-    assert (await node.evaluate_alarms())[0] == ("c", "high", "raised", seconds[1])
+    expected = [("c", "high", "raised", seconds[1]), ("c", "high", "cleared", seconds[2])]
+    # A revision sends one event for an occurrence that has already ended.
+    assert await node.evaluate_alarms() == expected[: 1 + is_failover]
     assert list_occurrences(node) == [("high", seconds[1], seconds[2], 1)]
 
 

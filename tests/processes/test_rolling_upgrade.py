@@ -19,6 +19,7 @@ from tests.support.releases import use_previous_release, use_short_grace_period
 
 SENSORS = [SensorInfo("counter", "dam", "7", "count"), SensorInfo("weir", "dam", "", "weir")]
 NODES = ["node-00", "node-01", "node-02"]
+OLD_PROGRAM = Program("0.3.0.dev0", 1, 1, "host")
 REFUSAL = "finalized at cluster version 2"
 # Each download of the logger has this many more rows, which are too many to travel in a commit.
 DOWNLOAD_ROW_COUNT = 2000
@@ -103,12 +104,11 @@ def stop_process(process):
 
 def test_releases_work_together_and_can_go_back_until_finalized(tmp_path, monkeypatch):
     use_old_release = partial(use_previous_release, tmp_path)
-    old_program = Program("0.3.0.dev0", 1, 1, "host")
     with contextlib.ExitStack() as stack:
         stack.enter_context(use_short_grace_period(tmp_path))
         with (
             use_old_release(),
-            mock.patch("rokstad.admin.creation.get_program", lambda: old_program),
+            mock.patch("rokstad.admin.creation.get_program", lambda: OLD_PROGRAM),
         ):
             cluster = stack.enter_context(
                 start_cluster(tmp_path / "cluster", SENSORS, node_count=3, max_age=6)
@@ -141,6 +141,7 @@ def test_releases_work_together_and_can_go_back_until_finalized(tmp_path, monkey
         finalize_upgrade(cluster, "first upgrade the gateway on")
         workload.load_download()
         stop_process(gateway)
+        wait_for_status(cluster, "Unreachable: node-02, the gateway of 7.", "1 of 1 edge hosts")
         finalize_upgrade(cluster, "node-02, the gateway of 7 is unknown; start each, or pass")
         with use_old_release():
             finalize_upgrade(cluster, "first upgrade this machine", "--ignore-unreachable")
@@ -160,6 +161,7 @@ def test_releases_work_together_and_can_go_back_until_finalized(tmp_path, monkey
             ):
                 assert text in run_command(*arguments, expected_status=1).stderr
         wait_for_status(cluster, "The gateway on", "is refused: it runs")
+        cluster.wait_until(lambda: workload.client.get_links()[0].state == "gateway_offline")
         stop_process(gateway)
         link.start_gateway()
         # The absent replica could have a commit that names any of them.
@@ -174,3 +176,17 @@ def test_releases_work_together_and_can_go_back_until_finalized(tmp_path, monkey
         with use_old_release():
             result = run_command("node", cluster.directory / NODES[1], expected_status=1)
         assert f"{cluster.get_data_directory(NODES[1])} has been {REFUSAL}" in result.stderr
+
+
+def test_upgrade_of_every_process_is_finalized_without_an_option(tmp_path):
+    with contextlib.ExitStack() as stack:
+        with (
+            use_previous_release(tmp_path),
+            mock.patch("rokstad.admin.creation.get_program", lambda: OLD_PROGRAM),
+        ):
+            cluster = stack.enter_context(start_cluster(tmp_path / "cluster", SENSORS[1:]))
+        restart_nodes(cluster, NODES[0])
+        wait_for_status(cluster, "1 of 1 nodes", "Each can go back until")
+        finalize_upgrade(cluster, "at version 2", expected_status=0)
+        with cluster.create_client() as client:
+            cluster.wait_until(lambda: client.get_cluster().upgrade.cluster_version == 2)
