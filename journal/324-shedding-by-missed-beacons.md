@@ -69,6 +69,34 @@ Two links were still catching up from the cold start then, and the stalled links
 The partition moved 1,435 links, since the first site had yet to get its share back. Up to 83 stalled, with a largest age of 159 s. **When it healed, 15 of the 20 nodes lost their etcd leases at once,**
 as when a deposed leader revokes them. An election waits for new registrations only if every lease is new, so two busy nodes lost their 311 links, and the age rose again. That is not fixed.
 
-RUN_B
+### A long outage and a second fault: `883c7ac8`, seed 53601
+The first site was lost from second 393 for 908 s. It returned a minute after the hour, so all nodes sealed during its recovery. A node of the second site lost power 37 s after the return, for 60 s.
+
+| | Cold start, to 330 s | Site lost, to 600 s | To 1,240 s | Site back, with the second fault | The same in 322 |
+|---|---|---|---|---|---|
+| Largest age of a link, s | 78, 108, 289 | 70, 83, 143 | 69, 72, 103 | 72, 104, 321 | 72, 120, 432 |
+| Late links, of 2,972 | 1,507 | 525 | 0 | 504 | 892 |
+| Query: median, p99, largest, s | 0.17, 1.2, 3.9 | 0.17, 1.5, 14 | 0.18, 0.53, 1.8 | 0.21, 3.1, 120 | 0.20, 2.3, 190 |
+| New owner after, s | | 6.3, 11.1, 14.1 | | 11, 12, 13 | 11, 21, 24 |
+| All replicas recovered after, s | | | | 186 | 283 |
+| A machine computes, % | 61, 69, 69 | 42, 49, 56 | 40, 46, 48 | 55, 62, 67 | 57, 68, 69 |
+| Its largest memory, GiB | 1.8, 2.1, 2.1 | 2.2, 2.6, 2.8 | 2.4, 2.9, 2.9 | 2.4, 3.0, 3.3 | 2.4, 3.5, 3.6 |
+| µs per reading in nodes, workers | 16.7, 24.0 | 12.3, 10.1 | 8.3, 6.2 | 20.7, 8.1 | 17.3, 9.8 |
+
+All 972 million readings were streamed, stored and acknowledged, and none was wrong or misordered. Of 30,584 queries, 11 took over 10 s.
+The comparison with 322 includes every other change since then. Only the first run above had the old shedding on the same machines, and it was ended early.
+
+### Why the last were last
+- **The second fault's links went to few nodes.** An election avoids recovering nodes, so one survivor got 115 links on top of its own, while it served repair and sealed. The returning nodes accept only links with which they have caught up. Up to 187 links stalled.
+- **Three queries waited 91 to 120 s,** all from the second fault on. Their links probably had two recovering replicas and a dead one, and so no recovered majority. That was not verified.
+- For a few seconds `/cluster` reported an age of 1,031 s, which no stream had. A returning node that owned a link is the likely cause.
+
+## What remains
+| Target | Next step |
+|---|---|
+| An age of 120 s after a long outage | Let an election use a recovering node for the links that it has caught up with. |
+| Queries within 10 s | Repair first the links that lack a recovered majority. |
+| A partition's end | Let an election wait whenever a majority of the leases has vanished at once. |
+| 3 GiB | A node passes it at about 290 links. |
 
 `benchmarks.recovery_storm` passed on one 8-core machine (seed 3611): 18.8 s to recover, a largest age of 77 s, and 1.3 GiB.

@@ -98,6 +98,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 
 - 301: [When the dam cannot reach the cluster](301-backhaul-outage.md)
 - 360: [Takeover, handback and upload](360-edge-collector.md)
+- 326: [The edge's targets on the merged code](326-edge-targets-again.md)
 
 ## Replication, ownership and workers
 
@@ -138,6 +139,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 321: [Replica sets that overlap](321-overlapping-replica-sets.md)
 - 322: [Losing and regaining a site at 600,000 sensors](322-a-site-under-load.md)
 - 323: [Late links catch up one after another](323-late-links-in-turn.md)
+- 324: [Shedding links by missed beacons](324-shedding-by-missed-beacons.md)
+- 325: [The main job on separate machines](325-main-job-on-separate-machines.md)
 
 ## Storage, backup and restore
 
