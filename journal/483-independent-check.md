@@ -71,3 +71,38 @@ failed 3 of 60 seeds on the old code. It now runs four seeds, and bounds the sum
 | CPU minutes for 2,000 seeds, in that order | 111, 71, 64 and 75 |
 | `python -m tests.faults --seed 7 --defect all`, at `540c16ed` | All nine defects gave violations. `early-replica-change` failed `latest` instead of its expected checker, so the command exits 1. |
 
+
+Each seed of those rows ran on the main branch of its time, from `540c16ed` to `7739d641`. At `fb9f57b1`, after the last fix, 400 more seeds of the four modes passed.
+
+## The result on the frozen code
+
+Five runs are at `99525944` and one at `fb9f57b1`, with the seeds 41 to 46. They have all 13 combinations and a rolling upgrade from `540c16ed`: 21 faults in all,
+with three or five replicas, and four runs with random pauses.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| A value is within its bound, and is its own device's sample | 539,540 streamed rows, and those of 6,222 queries | Held |
+| A stream is in order, with no gap or repeat, on any node and through restores | One stream per run, resumed every 20 s | Held |
+| Acknowledged or delivered readings survive a minority, a site, and old, empty and damaged disks | Each query against all earlier rows and 503 acknowledgements | Held. From a restore until the sensors have resent, missing rows are excused. |
+| Every sample is delivered, and none is `lost` | 19,074 samples of the sensor processes | Held |
+| Stale rate versions are refused | Only through the values. `tests/faults` sends stale packets, and found its `stale-version` defect. | Not checked directly |
+| Edge: collection in a cut, with a power cut, a replacement, a move, a key rotation, a site's loss and a restore | The rows above | Held |
+| Edge: the dam is warned within 5 s | 9 crossings | Held: at most 1.7 s |
+| Uncertain time is reported, also by formulas | 983 `uncertain` rows after power cuts | Held |
+| A row changes only by a command, and the stream announces it | Every row against the final query; an `include` and a repeated move | Held. Find 9 is the exception in the simulation. |
+| A copied flash or a clone is stored apart | One of each | Held. In the upgraded run the sensors kept the old program, and that clone raised no alarm. |
+| The last site resumes, and the given-up nodes exit | 2 recoveries, with new nodes afterwards | Held |
+| A backup survives a node's failure, and an interrupted restore continues | 3 restores | Held |
+| A revoked token never works again | 5,801 requests | Held |
+| Aggregates are exact, also with damaged segments and tiers | 3,012 results; 45 damaged files, for which the nodes logged 10 events | Held. The archives had a few hours. |
+| `extremes` are within the true ones, and equal them if `complete` | 1,103 complete and 2,024 partial rows | Held |
+| `latest` never goes back | 3,097 results | Held, apart from restores |
+| A confirmed entry, correction or withdrawal is visible on any node, also through a formula | 4,284 writes | Held. After `cluster recover`, the client continued from what was stored. |
+| Formulas are within their bounds | Five formulas, in the rows above | Held |
+| Each excursion is one occurrence, none is false, and an id denotes one event | 51 spikes and 243 events | Held |
+| A receiver ends with each alarm's state | The same | **Failed** for `site_unavailable` in both recoveries: find 8 |
+| A rolling upgrade stops no collection | Nodes, gateways and the edge | Held. Going back and finalizing were not tried. |
+| No process logs an exception | All logs | **One**: after a pause of 12 s, uvloop logged a reset TLS handshake as an error. It had no other effect. |
+
+Not checked here: MQTT, email, the dashboard, large loads, retention, S3, dam-limited tokens, a slow backhaul on real processes, power loss with unsynced
+writes, and anything at the fleet's size. The radios of the sensor processes lose no packets; the field's loses 10%.
