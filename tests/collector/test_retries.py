@@ -51,7 +51,8 @@ def test_a_new_owner_requests_an_overdue_block_as_a_message():
 
 def test_a_device_that_ignores_increments_for_lack_of_an_admission_is_called():
     run = run_until_failure()
-    run.field.devices[0].sensor.admission.state = State.UNREPORTED
+    admission = run.field.devices[0].sensor.admission
+    admission.state, admission.confirmed_second = State.UNREPORTED, None
     assert run.run_until(END + 25).ages[END - 1, 0] > 0
 
 
