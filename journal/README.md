@@ -234,6 +234,8 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 435: [Review of the changes to fault tests since `5d861fb`](435-review-of-fault-tests.md)
 - 436: [Review of the changes to fault tests since `3463b32`](436-review-of-changed-fault-tests.md)
 - 470: [One cluster version, raised by a command](470-cluster-version.md)
+- 471: [Deleting the parts of abandoned loads](471-deleting-parts.md)
+- 472: [A fleet rolled across a change of format](472-rolling-across-a-format.md)
 - 480: [An independent check of entries and formulas](480-independent-check-of-entries-and-formulas.md)
 - 482: [Review of the changes to fault tests since `841555a1`](482-review-of-changed-fault-tests.md)
 - 483: [An independent check of the promises, with features in combination](483-independent-check.md)
