@@ -239,3 +239,4 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 480: [An independent check of entries and formulas](480-independent-check-of-entries-and-formulas.md)
 - 482: [Review of the changes to fault tests since `841555a1`](482-review-of-changed-fault-tests.md)
 - 483: [An independent check of the promises, with features in combination](483-independent-check.md)
+- 487: [Review of the changes to fault tests since `540c16ed`](487-review-of-changed-fault-tests.md)
