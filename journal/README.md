@@ -30,6 +30,9 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 314: [600,000 sensors on separate machines](314-separate-machines.md)
 - 315: [Where the time goes, after compiled blocks and device streams](315-where-the-time-goes-after-compilation.md)
 - 316: [Where the time goes, with entries, formulas and overlapping replica sets](316-where-the-time-goes-with-formulas.md)
+- 317: [Where the time goes in release 0.3.0](317-where-the-time-goes-in-0.3.0.md)
+- 500: [The CPU time of the real-time fleet](500-cpu-of-the-fleet.md)
+- 510: [Each feature through each interface](510-features-through-each-interface.md)
 
 ## Coding and prediction
 
@@ -98,7 +101,6 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 
 - 301: [When the dam cannot reach the cluster](301-backhaul-outage.md)
 - 360: [Takeover, handback and upload](360-edge-collector.md)
-- 326: [The edge's targets on the merged code](326-edge-targets-again.md)
 
 ## Replication, ownership and workers
 
@@ -141,6 +143,7 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 323: [Late links catch up one after another](323-late-links-in-turn.md)
 - 324: [Shedding links by missed beacons](324-shedding-by-missed-beacons.md)
 - 325: [The main job on separate machines](325-main-job-on-separate-machines.md)
+- 326: [The edge's targets on the merged code](326-edge-targets-again.md)
 
 ## Storage, backup and restore
 
@@ -162,7 +165,6 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 152: [The periodic report](152-periodic-report.md)
 - 231: [Blank pages, and dialogs during a failover](231-dashboard-failover.md)
 - 390: [Tiers above five minutes](390-rollup-tiers.md)
-- 510: [Each feature through each interface](510-features-through-each-interface.md)
 - 391: [Large queries beside small ones](391-large-queries.md)
 - 392: [Stored envelopes, and `/extremes`](392-extremes.md)
 
@@ -190,6 +192,9 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 335: [Alarms from envelopes](335-alarms-from-envelopes.md)
 - 336: [Ten years of alarm state](336-aged-alarm-state.md)
 - 337: [Deriving occurrences: not built](337-derived-occurrences.md)
+- 505: [Evaluating changed readings again](505-revising-evaluated-readings.md)
+- 506: [Formulas of several inputs in a backlog](506-formulas-in-a-backlog.md)
+- 507: [Screening formulas](507-screening-formulas.md)
 
 ## Import, scenarios and planning
 
@@ -240,3 +245,4 @@ The prototypes that entries 300 to 304 name ran at commit `5d861fb`, and are not
 - 482: [Review of the changes to fault tests since `841555a1`](482-review-of-changed-fault-tests.md)
 - 483: [An independent check of the promises, with features in combination](483-independent-check.md)
 - 487: [Review of the changes to fault tests since `540c16ed`](487-review-of-changed-fault-tests.md)
+- 515: [The manual and the reference](515-manual.md)
