@@ -35,4 +35,6 @@ The five largest ages of each phase at `fb9f57b1` were on links of over 200 sens
 | 20311, 20312 | `fb9f57b1` | Passed |
 | 20313 | `fb9f57b1` | **Failed** the check of notifications, and no other |
 
+The five events that seed 20313 reports as missing each arrived before and after a rollback, with the same id, sequence and `recorded_at`, so the checker took the second arrival for a repeated delivery. Three had their time clamped to the year 2126 by the clock fault, and two were copies from a merged branch. The nodes' final logs have exactly those events at those sequences, and the webhook received every event of those logs. The checker is unchanged: the history cannot tell these from a stale repeat that hides a missing event. It should record each link's final branch from the disks.
+
 At `fb9f57b1`, the cluster simulation passed 2,000 new seeds from 720000, and 500 from 730000 with each of `--register`, `--edge` and `--archives`.
